@@ -11,8 +11,9 @@ use quorumloop_configuration::management::{Handlers, Request, send_request};
 use quorumloop_configuration::operators::{Operator, Permission, get_signer_id};
 use quorumloop_configuration::{Configuration, NodeConfiguration};
 use quorumloop_controller::commands::SignerId;
+use quorumloop_engine::LoopName;
 use quorumloop_node::draw_random_bytes;
-use quorumloop_wire::{Keyring, PublicKey, SecretKey};
+use quorumloop_wire::{Keyring, LoopId, PublicKey, SecretKey};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -70,6 +71,12 @@ fn get_signed_bytes(node_key: &PublicKey, nonce: Nonce, loops: &[String]) -> Res
     Ok([SIGNATURE_CONTEXT, &node_key.signing, &serde_json::to_vec(&(nonce, loops))?].concat())
 }
 
+/// `key` is one of [`LoopStates`], so it has the site's id and never its name.
+fn find_loop_by_key(configuration: &Configuration, key: &str) -> Option<LoopId> {
+    let (site_id, name) = key.rsplit_once('/')?;
+    configuration.cluster.get_sites().find_loop(LoopName::new(site_id, name))
+}
+
 /// Starts the arming of loops, and logs who has asked for it.
 struct Service {
     states: LoopStates,
@@ -103,8 +110,13 @@ impl Service {
     ) -> Vec<Outcome> {
         let (mut open_requests, mut results) = (self.open_requests.lock(), BTreeMap::<_, Vec<_>>::new());
         let find_outcome = |name: &String| {
-            let site_id = name.split('/').next();
-            let outcome = (start.map_or(Ok(()), |(_, operator)| operator.check_permission(Permission::Arm, site_id)))
+            let loop_id = find_loop_by_key(configuration, name);
+            let check_permission = |(_, operator): (u64, &Operator)| {
+                let site_id =
+                    configuration.get_loop_name(loop_id.context("the actuator node has no such loop")?).site_id;
+                operator.check_permission(Permission::Arm, Some(site_id))
+            };
+            let outcome = (start.map_or(Ok(()), check_permission))
                 .and_then(|()| self.find_outcome(name, start.is_some()))
                 .unwrap_or_else(|error| Outcome::Finished(Err(error.to_string())));
             let request = start.map(|(id, operator)| (id, operator.name.clone()));
@@ -124,7 +136,7 @@ impl Service {
                 }
                 (Outcome::Running | Outcome::NotStarted(_), _) => return outcome,
             };
-            if let Some((request, loop_id)) = request.zip(configuration.find_loop(name).ok()) {
+            if let Some((request, loop_id)) = request.zip(loop_id) {
                 results.entry(request).or_default().push((result, loop_id));
             }
             outcome
@@ -233,6 +245,25 @@ mod tests {
     use crate::test_support::create_example_group;
     use quorumloop_configuration::keys::format_public_key;
     use serde_json::json;
+
+    #[test]
+    fn a_key_arms_only_its_own_site_whatever_the_sites_are_named() {
+        let (configuration, directory) = (create_example_group().0, tempfile::tempdir().unwrap());
+        let public_key = format_public_key(&SecretKey([2; 32]).derive_public_key());
+        let text = configuration.text.replace("\"site0\"", "\"north/b\"")
+            + &format!("\n[[operator]]\nname = 'alice'\npublic_key = '{public_key}'\nactions = ['arm']\n");
+        let configuration = configuration.parse_revision(&text).unwrap();
+        let log = DeviceLog::new(&mut Handlers::default(), directory.path());
+        let service = Service { states: LoopStates::default(), log, open_requests: Mutex::default() };
+        let signer = get_signer_id(&SecretKey([2; 32]).derive_public_key());
+        for (site_id, expected) in [("north", "may not command the site north/b"), ("north/b", "no SunSpec setpoints")]
+        {
+            let mut operator = configuration.operators.find_operator(signer).unwrap().clone();
+            operator.sites = Some(vec![site_id.into()]);
+            let outcomes = service.find_outcomes(&configuration, &["north/b/0".into()], Some((1, &operator)));
+            assert!(format!("{outcomes:?}").contains(expected), "{outcomes:?}");
+        }
+    }
 
     #[test]
     fn a_request_needs_the_operator_key_and_an_unused_recent_nonce() {

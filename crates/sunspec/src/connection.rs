@@ -7,8 +7,9 @@ use crate::records::{
 };
 use crate::socket::SocketHandle;
 use crate::transport::{QUIET_TIMES, Transport};
+use crate::unit_outage::OutageTracker;
 use anyhow::{Context, Result, bail, ensure};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -18,6 +19,8 @@ const VERIFICATION_INTERVAL: Duration = Duration::from_secs(1);
 /// Once the reads or the writes of a model have cost this many connections in a row, each further loss suspends them for
 /// as many request timeouts.
 const BACKOFF_LOSS_COUNT: u32 = 2;
+/// One wrong response makes two successive reads differ from their predecessors.
+const SPLIT_READ_ATTEMPT_COUNT: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Access {
@@ -31,20 +34,27 @@ struct Backoff {
     cause: String,
 }
 
-/// Reads `model` in requests of at most `count_max` registers, which split no point.
-pub async fn read_in_parts(transport: &mut Transport, model: ModelRecord, count_max: u16) -> Result<Vec<u16>> {
-    let (mut registers, count) = (Vec::new(), count_used_registers(model.id));
+/// Reads `model` in requests of at most `count_max` registers, which split no point. Returns each response.
+pub async fn read_in_parts(transport: &mut Transport, model: ModelRecord, count_max: u16) -> Result<Vec<Vec<u16>>> {
+    let (mut parts, mut start, count) = (Vec::new(), 0, count_used_registers(model.id));
     let field_starts = IDENTITY_FIELDS.iter().map(|field| field.start).filter(|_| model.id == COMMON_MODEL_ID);
     let point_starts = POINTS.iter().filter(|point| point.model_id == model.id).map(|point| point.offset);
     let boundaries = field_starts.chain(point_starts).chain([count]);
-    while let start = registers.len() as u16
-        && start < count
-    {
+    while start < count {
         let end_max = start + count_max;
         let end = boundaries.clone().filter(|end| (start + 1..=end_max).contains(end)).max().unwrap_or(end_max);
-        registers.extend(transport.read_registers(model.address.saturating_add(start), end - start).await?);
+        parts.push(transport.read_registers(model.address.saturating_add(start), end - start).await?);
+        start = end;
     }
-    Ok(registers)
+    Ok(parts)
+}
+
+/// What a read in several requests has shown.
+#[derive(Default)]
+struct SplitRead {
+    scale_factors: Vec<u16>,
+    /// The indexes of the responses that had only zeros.
+    zero_part_indexes: BTreeSet<usize>,
 }
 
 pub struct Connection {
@@ -54,8 +64,8 @@ pub struct Connection {
     verified_at: Option<Instant>,
     /// By model id: how its last response differed from `record`.
     mismatches: BTreeMap<u16, String>,
-    /// By model id: the scale factors in its last read, if that took several requests.
-    scale_factors: HashMap<u16, Vec<u16>>,
+    /// By model id: its last read, if that took several requests.
+    split_reads: HashMap<u16, SplitRead>,
     backoffs: HashMap<(u16, Access), Backoff>,
 }
 
@@ -66,8 +76,8 @@ impl Connection {
     }
 
     pub fn from_transport(transport: Transport, record: Arc<EquipmentRecord>) -> Self {
-        let (mismatches, scale_factors, backoffs) = Default::default();
-        Self { transport, record, verified_at: None, mismatches, scale_factors, backoffs }
+        let (mismatches, split_reads, backoffs) = Default::default();
+        Self { transport, record, verified_at: None, mismatches, split_reads, backoffs }
     }
 
     /// See [`Transport::clone_unconnected`].
@@ -152,6 +162,7 @@ impl Connection {
     /// Lets every model be tried at once.
     pub fn clear_backoffs(&mut self) {
         self.backoffs.clear();
+        self.transport.outage_tracker = OutageTracker::default();
     }
 
     /// Fails without a request while this access is suspended, so that its timeouts do not hold back the other models.
@@ -177,20 +188,35 @@ impl Connection {
 
     /// A value and its scale factor can be in different requests. They belong together if the scale factors, which end
     /// each model, were the same in the previous read.
+    ///
+    /// A response of zeros may be the equipment's or a failing bridge's. It counts if the previous read had it too, and the
+    /// model's header has been read between the two.
     async fn read_consistent_parts(&mut self, model: ModelRecord) -> Result<Vec<u16>> {
         let count_max = self.record.read_count_max;
-        for _ in 0..2 {
-            let registers = read_in_parts(&mut self.transport, model, count_max).await?;
-            if registers.len() <= count_max.into() {
+        for _ in 0..SPLIT_READ_ATTEMPT_COUNT {
+            let parts = read_in_parts(&mut self.transport, model, count_max).await?;
+            let registers = parts.concat();
+            if parts.len() == 1 {
                 return Ok(registers);
             }
             let points = POINTS.iter().filter(|point| point.model_id == model.id && point.kind == Kind::Sunssf);
-            let factors = Vec::from_iter(points.map(|point| registers[usize::from(point.offset)]));
-            if factors == self.scale_factors.insert(model.id, factors.clone()).unwrap_or_default() {
+            let is_zero_part = |&index: &usize| parts[index].iter().all(|&register| register == 0);
+            let read = SplitRead {
+                scale_factors: points.map(|point| registers[usize::from(point.offset)]).collect(),
+                zero_part_indexes: (0..parts.len()).filter(is_zero_part).collect(),
+            };
+            let previous = self.split_reads.remove(&model.id).unwrap_or_default();
+            let has_header = !read.zero_part_indexes.contains(&0);
+            let are_zeros_confirmed = read.zero_part_indexes.is_subset(&previous.zero_part_indexes);
+            let is_consistent = are_zeros_confirmed && read.scale_factors == previous.scale_factors;
+            if has_header {
+                self.split_reads.insert(model.id, read);
+            }
+            if has_header && is_consistent {
                 return Ok(registers);
             }
         }
-        bail!("its scale factors change between two reads of {count_max} registers")
+        bail!("its scale factors or its responses of zeros change between reads of {count_max} registers")
     }
 
     async fn fetch_model(&mut self, model_id: u16) -> Result<Vec<u16>> {

@@ -29,6 +29,11 @@ pub fn compute_refresh_interval(revert_timeout_s: u32) -> Duration {
     Duration::from_secs((revert_timeout_s - 1).into()) / 2
 }
 
+/// Returns when a timer that starts now has expired at the latest.
+fn compute_expiry_time(revert_timeout_s: u32) -> Instant {
+    Instant::now() + Duration::from_secs(u64::from(revert_timeout_s) + 1)
+}
+
 pub struct FunctionWriter {
     pub function: Function,
     pub scale_factor: i32,
@@ -37,6 +42,10 @@ pub struct FunctionWriter {
     pub revert_timeout_s: Option<u32>,
     /// The declared one, or one of a lower magnitude that the controller holds through misses.
     pub safe_value: f32,
+    /// When the equipment has the safe value at the latest, even without another write.
+    safe_at: Option<Instant>,
+    /// The last attempt to write another value than the safe one.
+    power_written_at: Option<Instant>,
     /// The integer of the last write that the equipment has accepted, and its time.
     accepted: Option<(i128, Instant)>,
     /// The last write has failed, so the equipment may have any of the two values.
@@ -65,12 +74,15 @@ impl FunctionWriter {
         let lag_cycle_count =
             Duration::from_millis(equipment.write_lag_ms.unwrap_or(0).into()).div_duration_f64(group.interval);
         let nominal_gain = function.is_absolute().then_some(function.base.abs() * function.measurement_sign);
+        let revert_timeout_s = group.revert_timeout_s.filter(|_| record.has_revert_timer || !function.is_limit());
         Ok(Self {
             function: function.clone(),
             scale_factor: record.scale_factor,
             gain: nominal_gain.or(record.gain.map(|gain| gain * function.base)),
-            revert_timeout_s: group.revert_timeout_s.filter(|_| record.has_revert_timer || !function.is_limit()),
+            revert_timeout_s,
             safe_value: function.safe_value,
+            safe_at: revert_timeout_s.map(compute_expiry_time),
+            power_written_at: None,
             accepted: None,
             has_failed_write: false,
             previous_integer: None,
@@ -96,7 +108,50 @@ impl FunctionWriter {
 
     /// Returns whether the gateway writes the setting without an operator. It can only reduce the power.
     fn is_maintained(&self, (point, _): &Setting) -> bool {
-        self.function.is_limit() || *point == self.function.revert_value && self.function.safe_value != 0.0
+        self.function.is_limit() || *point == self.function.revert_value
+    }
+
+    /// Returns whether the revert value is 0 for good. Any other follows the safe value, and so may lag.
+    fn has_fixed_revert_value(&self) -> bool {
+        !self.function.is_limit() && self.function.safe_value == 0.0
+    }
+
+    /// Returns whether `model` shows that an expiry of the timer would set another value than the safe one.
+    fn has_unsafe_revert_value(&self, model: &[u16]) -> Result<bool> {
+        let setting = (self.function.revert_value, self.encode_setpoint(self.safe_value)?.1);
+        Ok(self.revert_timeout_s.is_some() && check_setting(model, setting).is_err())
+    }
+
+    /// Returns whether `model` shows a disabled function that an expiry of its timer would enable.
+    fn is_enabled_by_expiry(&self, model: &[u16]) -> bool {
+        let Function { enable_flag, revert_flag, .. } = self.function;
+        check_setting(model, (enable_flag, 0)).is_ok() && check_setting(model, (revert_flag, ENABLED)).is_ok()
+    }
+
+    pub fn set_safe_value(&mut self, safe_value: f32) {
+        if std::mem::replace(&mut self.safe_value, safe_value) != safe_value {
+            self.safe_at = None;
+        }
+    }
+
+    /// Notes by when the equipment that has shown `model` has the safe value without another write.
+    pub fn predict_reversion(&mut self, model: &[u16]) -> Result<()> {
+        self.safe_at = None;
+        let is_power_pending = self.power_written_at.is_some_and(|time| time.elapsed() < LAG_MAX);
+        let shows_safe_value = check_setting(model, self.encode_setpoint(self.safe_value)?).is_ok();
+        let [timer_settings, ..] = self.list_settings()?;
+        let shows_timer = timer_settings.into_iter().all(|setting| check_setting(model, setting).is_ok());
+        if shows_safe_value && !is_power_pending && !self.has_unsafe_revert_value(model)? {
+            self.safe_at = Some(Instant::now());
+        } else if shows_timer && self.check_remainder(model).is_ok() {
+            self.safe_at = self.revert_timeout_s.map(compute_expiry_time);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the equipment has the safe value by now, whether or not it takes a write.
+    pub fn has_reverted(&self) -> bool {
+        self.safe_at.is_some_and(|safe_at| safe_at <= Instant::now())
     }
 
     /// Returns the read-back. It fails after a change of the scale factor, when only 0 may be written.
@@ -119,7 +174,18 @@ impl FunctionWriter {
     /// Fails unless `model` shows the settings that `arm` writes.
     pub fn check_armed(&self, model: &[u16]) -> Result<()> {
         let settings = self.list_settings()?.into_iter().flatten().rev();
-        settings.filter(|setting| !self.is_maintained(setting)).try_for_each(|setting| check_setting(model, setting))
+        let is_required = |setting: &Setting| !self.is_maintained(setting) || self.has_fixed_revert_value();
+        settings.filter(is_required).try_for_each(|setting| check_setting(model, setting))
+    }
+
+    /// Fails if `model` shows a change that disarms the function, and that the timer or the gateway will undo.
+    pub fn check_panel_actions(&self, model: &[u16]) -> Result<()> {
+        let Function { enable_flag, revert_value, .. } = self.function;
+        ensure!(self.function.is_limit() || !self.is_enabled_by_expiry(model), "not armed: {enable_flag} was 0");
+        match revert_value.decode_integer(model).filter(|&integer| integer != 0 && self.has_fixed_revert_value()) {
+            Some(integer) => bail!("not armed: {revert_value} was {integer}"),
+            None => Ok(()),
+        }
     }
 
     /// Fails while a timer runs that was started with a longer revert time.
@@ -137,22 +203,34 @@ impl FunctionWriter {
     fn is_write_due(&mut self, (point, integer): Setting, model: Option<&[u16]>) -> Result<bool> {
         let read_back = model.and_then(|model| point.decode_integer(model));
         let has_changed = std::mem::replace(&mut self.previous_integer, read_back) != read_back;
+        let is_safe_value = integer == self.encode_setpoint(self.safe_value)?.1;
+        let matching_model = model.filter(|model| read_back == Some(integer) && self.check_remainder(model).is_ok());
+        let is_expiry_harmless = match matching_model.filter(|_| is_safe_value) {
+            Some(model) if self.has_unsafe_revert_value(model)? => {
+                // A write would only start the timer that sets that revert value.
+                if self.is_timer_stopped(model) {
+                    return Ok(false);
+                }
+                false
+            }
+            Some(model) => {
+                !self.is_enabled_by_expiry(model) || self.function.revert_remainder.decode_integer(model) == Some(0)
+            }
+            None => false,
+        };
         let accepted = self.accepted.filter(|&(accepted, _)| accepted == integer && !self.has_failed_write);
         let Some(age) = accepted.map(|(_, accepted_at)| accepted_at.elapsed()) else { return Ok(true) };
-        let Function { enable_flag, revert_flag, revert_remainder, .. } = self.function;
-        let deviation =
-            read_back.map(|read_back| self.function.decode_setpoint(read_back - integer, self.scale_factor));
-        let model =
-            model.filter(|_| deviation.is_some_and(|deviation| deviation.abs() <= self.function.get_tolerance()));
-        let Some(model) = model.filter(|model| self.check_remainder(model).is_ok()) else {
-            return Ok(has_changed || age >= REPEAT_INTERVAL);
-        };
-        // At the safe value an expiry changes nothing, unless it enables a function that a person has disabled.
-        let would_enable = check_setting(model, (enable_flag, ENABLED)).is_err()
-            && check_setting(model, (revert_flag, ENABLED)).is_ok()
-            && revert_remainder.decode_integer(model) != Some(0);
-        let needs_timer = would_enable || read_back != Some(self.encode_setpoint(self.safe_value)?.1);
-        Ok(needs_timer && self.revert_timeout_s.is_some_and(|timeout_s| age >= compute_refresh_interval(timeout_s)))
+        let is_repeat_due = matching_model.is_none() && (has_changed || age >= REPEAT_INTERVAL);
+        let is_refresh_due = self.revert_timeout_s.is_some_and(|timeout_s| age >= compute_refresh_interval(timeout_s));
+        Ok(is_repeat_due || is_refresh_due && !is_expiry_harmless)
+    }
+
+    /// The remainder may read 0 in the timer's last second, so the time of the last write counts too.
+    fn is_timer_stopped(&self, model: &[u16]) -> bool {
+        let timeout = Duration::from_secs(self.revert_timeout_s.unwrap_or(0).into());
+        let has_recent_write =
+            self.has_failed_write || self.accepted.is_some_and(|(_, time)| time.elapsed() <= timeout);
+        !has_recent_write && self.function.revert_remainder.decode_integer(model) == Some(0)
     }
 
     async fn write_value(&mut self, connection: &mut Connection, value: f32, model: Option<&[u16]>) -> Result<()> {
@@ -160,6 +238,10 @@ impl FunctionWriter {
         if self.is_write_due(setting, model)? {
             let sent_at = Instant::now();
             self.has_failed_write = true;
+            if setting != self.encode_setpoint(self.safe_value)? {
+                self.power_written_at = Some(sent_at);
+                self.safe_at = self.safe_at.and(self.revert_timeout_s.map(compute_expiry_time));
+            }
             connection.write_setting(setting).await?;
             (self.accepted, self.has_failed_write) = (Some((setting.1, sent_at)), false);
         }
@@ -186,14 +268,11 @@ impl FunctionWriter {
     /// Clears the revert flag of a setpoint that `model` shows as disabled. Its timer would enable it again once this node
     /// stops or loses the link.
     pub async fn prevent_enabling(&mut self, connection: &mut Connection, model: &[u16]) -> Result<()> {
-        let Function { enable_flag, revert_flag, .. } = self.function;
-        let would_enable =
-            check_setting(model, (enable_flag, 0)).is_ok() && check_setting(model, (revert_flag, ENABLED)).is_ok();
-        if !would_enable || self.function.is_limit() {
+        if !self.is_enabled_by_expiry(model) || self.function.is_limit() {
             self.revert_flag_cleared_at = None;
         } else if self.revert_flag_cleared_at.is_none_or(|time| time.elapsed() >= REPEAT_INTERVAL) {
             self.revert_flag_cleared_at = Some(Instant::now());
-            connection.write_setting((revert_flag, 0)).await?;
+            connection.write_setting((self.function.revert_flag, 0)).await?;
         }
         Ok(())
     }
@@ -210,12 +289,15 @@ impl FunctionWriter {
         (self.writable_range, self.expiry_timer) = (UNLIMITED_RANGE, Timer::default());
         self.limiter.record_setpoint(value);
         self.limiter.suspend_saturation();
-        let scaled_model = model.filter(|model| self.decode_read_back(model).is_ok());
-        if value == 0.0 || scaled_model.is_some() {
-            self.write_value(connection, value, model).await?;
+        let Some(scaled_model) = model.filter(|model| self.decode_read_back(model).is_ok()) else {
+            return if value == 0.0 { self.write_value(connection, value, model).await } else { Ok(()) };
+        };
+        // The revert value comes before a write that starts its timer, unless that write changes the power.
+        if check_setting(scaled_model, self.encode_setpoint(value)?).is_ok() {
+            self.maintain_settings(connection, scaled_model).await.and(self.write_value(connection, value, model).await)
+        } else {
+            self.write_value(connection, value, model).await.and(self.maintain_settings(connection, scaled_model).await)
         }
-        let Some(model) = scaled_model else { return Ok(()) };
-        self.maintain_settings(connection, model).await
     }
 
     fn get_accepted_value(&self) -> f32 {
@@ -260,19 +342,23 @@ impl FunctionWriter {
         let is_expected = self.function.is_limit() || self.limiter.is_within_history(read_back, Some(safe_value));
         ensure!(is_expected, OutputLost(format!("{point} reads {read_back}, beyond the setpoint")));
         self.check_timer(model)?;
-        let value = self.limiter.limit_setpoint(setpoint, read_back, accepted, safe_value)?;
+        // A power limit moves no power by itself, and holding it back would permit more than was agreed.
+        let is_limit = self.function.is_limit();
+        let value =
+            if is_limit { setpoint } else { self.limiter.limit_setpoint(setpoint, read_back, accepted, safe_value) };
         self.writable_range =
             if value > setpoint { value } else { f32::MIN }..=if value < setpoint { value } else { f32::MAX };
-        let is_increase = (safe_value.min(value)..=safe_value.max(value)).contains(&accepted);
+        // Without a write, the timer would end a power limit altogether.
+        let may_keep_accepted = is_limit || (value.min(0.0)..=value.max(0.0)).contains(&accepted);
         match self.write_value(connection, value, Some(model)).await {
-            Err(error) if is_increase && error.downcast_ref() == Some(&ExceptionCode::IllegalDataValue) => {
+            Err(error) if may_keep_accepted && error.downcast_ref() == Some(&ExceptionCode::IllegalDataValue) => {
                 self.has_failed_write = false;
                 self.write_value(connection, accepted, Some(model)).await?;
                 let tolerance = self.function.get_tolerance();
                 let has_no_output =
                     (accepted - safe_value).abs() <= tolerance && (setpoint - accepted).abs() > tolerance;
                 ensure!(!has_no_output, OutputLost(format!("{error:#}")));
-                self.limiter.record_saturation(accepted, (setpoint - safe_value).signum());
+                self.limiter.record_saturation(accepted, setpoint.signum());
             }
             result => result?,
         }

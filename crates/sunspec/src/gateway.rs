@@ -196,8 +196,7 @@ impl Gateway {
                 LoopState::new(shown_name, &self.groups, &configuration.cluster.program, self.period, limit_source);
             // A removed loop keeps its entry.
             let former_state = states.lock().get(&key).cloned().and_then(Result::ok);
-            state.reversal =
-                former_state.map_or_else(|| reversals.find_reversal(&key), |it| it.lock().reversal.clone());
+            state.latch = former_state.map_or_else(|| reversals.find_reversal(&key), |it| it.lock().latch.clone());
             if self.groups.iter().any(|group| !group.setpoints.is_empty()) {
                 let state = self
                     .start_writers(name, state, scheduler, &actuator.cycle_guard)
@@ -206,7 +205,7 @@ impl Gateway {
             }
             Ok(Box::new(actuator))
         });
-        scheduler.wait_for_writers(self.groups.iter().map(|group| group.request_timeout).max().unwrap_or_default());
+        scheduler.wait_for_writers();
         result
     }
 }

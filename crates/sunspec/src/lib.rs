@@ -33,6 +33,7 @@ mod switch;
 mod test_support;
 mod timer;
 mod transport;
+mod unit_outage;
 mod writer;
 
 pub use arm::arm_loops;

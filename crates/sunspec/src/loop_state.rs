@@ -1,5 +1,5 @@
 //! The state machine that the writers of one loop share. It follows from the last reads and setpoints, and the
-//! equipment's own registers say whether it is armed. Only reversed power is stored.
+//! equipment's own registers say whether it is armed. Only what they do not keep showing is stored.
 //!
 //! While the equipment does not have the agreed setpoints, the loop gets no feedback, and each such interruption is long
 //! enough to make the controller ramp up from 0.
@@ -55,6 +55,8 @@ pub struct OpeningProgress {
     /// A later read has shown no power.
     pub is_idle: bool,
     pub has_tried_opening: bool,
+    /// Each switch has accepted its opening value, or has been read as open.
+    pub has_opened: bool,
 }
 
 /// How far one table has come in the present stage of arming.
@@ -103,11 +105,12 @@ pub struct LoopState {
     pub limit_source: LimitSource,
     period: Duration,
     setpoints: Output<Setpoints>,
-    /// When the setpoints were first seen to open a switch, while they do.
+    /// Since when the setpoints open a switch and writes are allowed, while both hold.
     opening_requested_at: Option<Instant>,
     pub arming: Arming,
-    /// How the power has moved against its setpoint. No register shows that at 0 kW, so it lasts until `arm`.
-    pub reversal: Option<String>,
+    /// Why the loop needs `arm`, although the registers may no longer show it: reversed power, or an action at the panel. Only
+    /// a completed `arm` ends it.
+    pub latch: Option<String>,
     is_following: bool,
     /// The equipment has the agreed setpoints, because it follows them or because they are safe.
     is_confirmed: bool,
@@ -142,7 +145,7 @@ impl LoopState {
             setpoints,
             opening_requested_at: None,
             arming: Arming::Finished(Err("the actuator node has restarted".into())),
-            reversal: None,
+            latch: None,
             is_following: false,
             is_confirmed: false,
             feedback_deadline,
@@ -171,13 +174,15 @@ impl LoopState {
     /// Returns the latest setpoints, or the safe ones if those are old.
     pub fn read_setpoints(&mut self) -> &Setpoints {
         self.setpoints.update();
+        let is_remote = self.is_remote();
         let (latest, age_limit) =
             (self.setpoints.output_buffer_mut(), AGE_LIMIT_MIN.max(AGE_LIMIT_PERIODS * self.period));
         if latest.received_at.is_some_and(|received_at| received_at.elapsed() > age_limit) {
             self.program.write_final_safe_setpoints(&mut latest.values);
             latest.is_applied = false;
         }
-        if !self.switches.iter().any(|switch| switch.is_opened_by(&latest.values)) {
+        // The delays of an opening count only while the safe values may be written.
+        if !is_remote || !self.switches.iter().any(|switch| switch.is_opened_by(&latest.values)) {
             self.opening_requested_at = None;
         } else if self.opening_requested_at.is_none() {
             self.opening_requested_at = Some(Instant::now());
@@ -233,6 +238,11 @@ impl LoopState {
         self.is_opening_pending(table_index) && (!self.tables[table_index].opening.has_tried_zero || self.may_open())
     }
 
+    /// Returns whether the last setpoints say that a trip cannot be ruled out yet.
+    fn has_unknown_state(&self) -> bool {
+        self.program.get_unknown_state_setpoints() == Some(&self.setpoints.output_buffer().values)
+    }
+
     /// Fails while nothing may be enabled or closed.
     pub fn check_arming(&mut self) -> Result<()> {
         let (state, defaults) = (self.read_state(), self.program.get_default_setpoints());
@@ -241,7 +251,12 @@ impl LoopState {
             self.program.get_trip_setpoints().iter().zip(defaults).zip(&self.setpoints.output_buffer().values);
         let matches =
             trip_values.filter(|((trip, default), _)| *trip != default).map(|((trip, _), value)| trip == value);
-        let is_tripped = state == State::Opening || matches.reduce(|first, second| first && second) == Some(true);
+        // A value of the operator's trip may have an empty trip range.
+        let is_operator_trip = matches.reduce(|first, second| first && second) == Some(true);
+        let values = &self.setpoints.output_buffer().values;
+        let has_trip_value = values.iter().enumerate().any(|(index, &value)| self.program.is_trip(index, value));
+        let opens_switch = self.switches.iter().any(|switch| switch.is_opened_by(values));
+        let is_tripped = opens_switch || is_operator_trip || has_trip_value && !self.has_unknown_state();
         ensure!(!is_tripped, "the loop is tripped: `quorumloop status` gives the cause");
         Ok(())
     }
@@ -249,9 +264,8 @@ impl LoopState {
     /// Returns `false` if the loop has no agreed setpoints now, since those may have a trip.
     pub fn start_arming(&mut self) -> Result<bool> {
         self.check_arming()?;
-        let is_ready = self.read_setpoints().is_applied;
+        let is_ready = self.read_setpoints().is_applied && !self.has_unknown_state();
         if is_ready && matches!(self.arming, Arming::Finished(_)) {
-            self.reversal = None;
             self.start_stage(0);
         }
         Ok(is_ready)
@@ -274,7 +288,8 @@ impl LoopState {
         match (self.check_arming(), shown) {
             (Err(error), _) => self.arming = Arming::Finished(Err(error.to_string())),
             (_, Ok(())) if stage < CLOSING_STAGE => self.start_stage(stage + 1),
-            (_, shown) if shown.is_ok() || deadline <= Instant::now() => self.arming = Arming::Finished(shown),
+            (_, Ok(())) => (self.arming, self.latch) = (Arming::Finished(Ok(())), None),
+            (_, shown) if deadline <= Instant::now() => self.arming = Arming::Finished(shown),
             _ => {}
         }
     }
@@ -325,7 +340,7 @@ impl LoopState {
             feedback_timeout.saturating_add(INTERRUPTION_MARGIN + INTERRUPTION_PERIODS * self.period);
         let is_ready =
             self.tables.iter().all(|table| table.is_success) && now - self.interrupted_at >= interruption_min;
-        let is_armed = self.reversal.is_none() && self.tables.iter().all(|table| table.is_armed);
+        let is_armed = self.latch.is_none() && self.tables.iter().all(|table| table.is_armed);
         self.is_following =
             is_working && is_armed && (state == State::Following || state == State::Holding && is_ready);
         let may_confirm = is_working && (is_ready || self.is_confirmed);

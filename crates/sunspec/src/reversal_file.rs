@@ -1,4 +1,4 @@
-//! Keeps [`LoopState::reversal`](crate::loop_state::LoopState::reversal) in the actuator node's data directory, so that
+//! Keeps [`LoopState::latch`](crate::loop_state::LoopState::latch) in the actuator node's data directory, so that
 //! only `arm` ends it. It is the only state that the equipment's registers do not show.
 
 use crate::arm::LoopStates;
@@ -48,7 +48,7 @@ impl ReversalFile {
         let added_keys = Vec::from_iter(states.lock().keys().filter(|key| !keys.contains(*key)).cloned());
         for key in keys.iter().chain(&added_keys) {
             let state = states.lock().get(key).cloned().and_then(Result::ok);
-            match state.map_or_else(|| self.find_reversal(key), |state| state.lock().reversal.clone()) {
+            match state.map_or_else(|| self.find_reversal(key), |state| state.lock().latch.clone()) {
                 Some(reversal) => reversals.insert(key.clone(), reversal),
                 None => reversals.remove(key),
             };
@@ -71,7 +71,7 @@ impl ReversalFile {
                 let result = self.save_changes(&states, &keys);
                 if let Some(error) = result.as_ref().err().filter(|_| !has_failed || is_last) {
                     tracing::error!(
-                        "cannot save {}, so a restart forgets reversed power: {error}",
+                        "cannot save {}, so a restart forgets which loops need `arm`: {error}",
                         self.path.display()
                     );
                 }
@@ -95,7 +95,7 @@ mod tests {
         let (configuration, states) = (create_example_group().0, LoopStates::default());
         let (program, limit_source) = (&configuration.cluster.program, LimitSource::new(&configuration, 0));
         let (mut state, _) = LoopState::new(String::new(), &[], program, Duration::from_millis(2), limit_source);
-        state.reversal = reversal.map(String::from);
+        state.latch = reversal.map(String::from);
         states.lock().insert("a".into(), Ok(Arc::new(Mutex::new(state))));
         drop(ReversalFile::read_from_directory(data_directory).start_saving(states, ["a".into(), "b".into()].into()));
         ["a", "b"].map(|key| ReversalFile::read_from_directory(data_directory).find_reversal(key))

@@ -1,15 +1,16 @@
 //! Keeps the written value close to that of equipment which refuses or silently clamps it, so that the end of the clamp
-//! is no step.
+//! is no step. It only ever moves a setpoint towards 0, and power limits do not use it.
 
 use crate::read_back_lag::ReadBackLag;
 use crate::timer::Timer;
-use anyhow::{Result, ensure};
 use std::collections::VecDeque;
 use std::time::Duration;
 use tokio::time::Instant;
 
 /// The time by which a read-back or a measurement may lag the setpoint.
 pub const LAG_MAX: Duration = Duration::from_secs(2);
+/// The writes exceed a clamp by one tolerance, and rise with it at most this often. That is 10% of `limit` per second.
+const RISE_INTERVAL: Duration = Duration::from_millis(300);
 
 /// The equipment is far from the setpoint, so the loop must hold the safe values at once and ramp up again.
 #[derive(Debug, thiserror::Error)]
@@ -18,11 +19,19 @@ pub struct OutputLost(pub String);
 
 /// A value beyond which the equipment has refused or ignored the setpoint.
 struct Saturation {
-    value: f32,
-    /// Of that setpoint, relative to the safe value.
+    magnitude: f32,
+    /// Of that setpoint.
     sign: f32,
-    /// Runs while `value` does not limit the writes.
+    /// Runs while `magnitude` does not limit the writes.
     inactive_timer: Timer,
+    /// When `magnitude` was first found, or last rose.
+    raised_at: Instant,
+}
+
+impl Saturation {
+    fn new(value: f32, sign: f32) -> Self {
+        Self { magnitude: (sign * value).max(0.0), sign, inactive_timer: Timer::default(), raised_at: Instant::now() }
+    }
 }
 
 /// The values that were in force during the last [`LAG_MAX`], each with its start, oldest first.
@@ -52,7 +61,7 @@ pub struct SaturationLimiter {
     setpoints: History,
     /// They fall short of the setpoints while the limiter waits for the read-back.
     writes: History,
-    /// It follows a falling read-back, and is kept until the read-back exceeds it.
+    /// It follows the read-back, and is kept until that has risen to the setpoint.
     saturation: Option<Saturation>,
     /// Of the last cycle that followed the setpoint.
     previous_read_back: Option<f32>,
@@ -85,7 +94,7 @@ impl SaturationLimiter {
 
     /// The equipment stays at `value` for a setpoint in the direction of `sign`.
     pub fn record_saturation(&mut self, value: f32, sign: f32) {
-        self.saturation = Some(Saturation { value, sign, inactive_timer: Timer::default() });
+        self.saturation = Some(Saturation::new(value, sign));
     }
 
     /// Call it in each cycle that does not follow the setpoint.
@@ -93,57 +102,54 @@ impl SaturationLimiter {
         self.saturation.iter_mut().for_each(|saturation| _ = saturation.inactive_timer.update_condition(true));
     }
 
-    /// Returns the value to write for `setpoint`. While the equipment stays at a lower value, that is only one tolerance
-    /// more. Once the equipment accepts it, this fails: the whole setpoint would be a step.
+    /// Returns the magnitude at which the equipment stays, if that is over one tolerance below `setpoint`.
     ///
     /// A saturation still applies after a dip of the setpoint that is shorter than [`LAG_MAX`]. After a longer one, it
     /// applies again as soon as the read-back equals it.
-    fn limit_increase(&mut self, setpoint: f32, read_back: f32, safe_value: f32) -> Result<f32> {
-        let (tolerance, sign) = (self.tolerance, (setpoint - safe_value).signum());
+    fn track_saturation(&mut self, setpoint: f32, read_back: f32) -> Option<f32> {
+        let (tolerance, sign) = (self.tolerance, setpoint.signum());
         let change = read_back - self.previous_read_back.replace(read_back).unwrap_or(f32::NAN);
-        let ignored_from = (change == 0.0 && !self.may_be_lag(read_back)).then_some(read_back);
-        let is_idle = (setpoint - safe_value).abs() <= tolerance;
+        let is_ignored = change == 0.0 && !self.may_be_lag(read_back);
         let is_limiting = |saturation: &Saturation| {
-            let is_current = !saturation.inactive_timer.has_lasted(LAG_MAX) || read_back == saturation.value;
-            is_current && !is_idle && saturation.sign == sign && sign * (setpoint - saturation.value) > tolerance
+            let is_current = !saturation.inactive_timer.has_lasted(LAG_MAX) || sign * read_back == saturation.magnitude;
+            is_current && saturation.sign == sign && setpoint.abs() - saturation.magnitude > tolerance
         };
-        if !self.saturation.as_ref().is_some_and(is_limiting) {
-            let detected = ignored_from.map(|value| Saturation { value, sign, inactive_timer: Timer::default() });
-            self.saturation = detected.filter(is_limiting).or(self.saturation.take());
+        if is_ignored && !self.saturation.as_ref().is_some_and(is_limiting) {
+            self.saturation = Some(Saturation::new(read_back, sign)).filter(is_limiting).or(self.saturation.take());
         }
-        let Some(saturation) = &mut self.saturation else { return Ok(setpoint) };
-        let (was_active, is_active) = (!saturation.inactive_timer.has_lasted(Duration::ZERO), is_limiting(saturation));
-        let has_fallen = was_active && sign * change < 0.0 || ignored_from.is_some();
-        if is_active && has_fallen && sign * (read_back - saturation.value) < 0.0 {
-            saturation.value = read_back;
+        let saturation = self.saturation.as_mut()?;
+        let reached = (saturation.sign * read_back).max(0.0);
+        let has_given_way = reached - saturation.magnitude > tolerance / 2.0;
+        let was_active = !saturation.inactive_timer.has_lasted(Duration::ZERO);
+        let has_fallen = was_active && sign * change < 0.0 || is_ignored;
+        if is_limiting(saturation) {
+            saturation.inactive_timer.update_condition(false);
+            if reached < saturation.magnitude && has_fallen {
+                saturation.magnitude = reached;
+            } else if reached > saturation.magnitude && saturation.raised_at.elapsed() >= RISE_INTERVAL {
+                (saturation.magnitude, saturation.raised_at) = (reached, Instant::now());
+            }
         }
-        let value = saturation.value;
-        saturation.inactive_timer.update_condition(!is_active);
-        if saturation.sign * (read_back - value) > tolerance / 2.0 {
+        let magnitude = is_limiting(saturation).then_some(saturation.magnitude);
+        saturation.inactive_timer.update_condition(magnitude.is_none());
+        if has_given_way && magnitude.is_none() {
             self.saturation = None;
-            ensure!(
-                !is_active,
-                OutputLost(format!("the equipment had held {value:.0} for a setpoint of {setpoint:.0}"))
-            );
         }
-        Ok(if is_active { value + sign * tolerance } else { setpoint })
+        magnitude
     }
 
     /// Returns the value to write for `setpoint`, after the equipment has `accepted` a value and shows `read_back`. An
-    /// ignored write limits an increase at once, long before [`Self::limit_increase`] can rule out a lag.
-    pub fn limit_setpoint(&mut self, setpoint: f32, read_back: f32, accepted: f32, safe_value: f32) -> Result<f32> {
+    /// ignored write limits an increase at once, long before [`Self::track_saturation`] can rule out a lag.
+    pub fn limit_setpoint(&mut self, setpoint: f32, read_back: f32, accepted: f32, safe_value: f32) -> f32 {
         self.writes.record_value(accepted);
         self.read_back_lag.record_read(read_back, accepted);
-        let value = self.limit_increase(setpoint, read_back, safe_value)?;
-        if !self.read_back_lag.is_write_ignored() || value * read_back < 0.0 {
-            return Ok(value);
+        let mut magnitude_max = self.track_saturation(setpoint, read_back).map_or(f32::MAX, |it| it + self.tolerance);
+        if self.read_back_lag.is_write_ignored() && setpoint * read_back >= 0.0 {
+            // With a lag the last write may still take effect, and a lower one would then make the power oscillate.
+            let pending = if self.read_back_lag.is_zero() { 0.0 } else { accepted * setpoint.signum() };
+            magnitude_max = magnitude_max.min((read_back.abs().max(safe_value.abs()) + self.tolerance).max(pending));
         }
-        let mut magnitude_max = read_back.abs().max(safe_value.abs()) + self.tolerance;
-        if !self.read_back_lag.is_zero() {
-            // The last write may still take effect, and a lower one would then make the power oscillate.
-            magnitude_max = magnitude_max.max(accepted * value.signum());
-        }
-        Ok(value.clamp(-magnitude_max, magnitude_max))
+        setpoint.clamp(-magnitude_max, magnitude_max)
     }
 }
 
@@ -159,7 +165,7 @@ mod tests {
             let setpoint = 3000.0 - read_back;
             for _ in 0..=lag {
                 limiter.record_setpoint(setpoint);
-                accepted = limiter.limit_setpoint(setpoint, read_back, accepted, 0.0).unwrap();
+                accepted = limiter.limit_setpoint(setpoint, read_back, accepted, 0.0);
                 assert_eq!(accepted, setpoint, "lag {lag}");
             }
             read_back = setpoint;

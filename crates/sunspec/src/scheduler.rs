@@ -11,13 +11,8 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
-/// When a node stops, the cycles that write the safe setpoints get this time and [`STOP_REQUEST_COUNT`] request timeouts.
-/// It covers the longest quiet time of a new connection.
-const STOP_TIMEOUT: Duration = Duration::from_secs(4);
-/// The rest of the running cycle and a whole one.
-const STOP_REQUEST_COUNT: u32 = 24;
-/// systemd kills a node 90 s after SIGTERM.
-const STOP_TIMEOUT_MAX: Duration = Duration::from_secs(60);
+/// The longest time for [`Cycle::finish_cycles`]. systemd kills a node 90 s after SIGTERM.
+pub const STOP_TIMEOUT: Duration = Duration::from_secs(60);
 /// Between two calls of [`Cycle::is_urgent`].
 pub const URGENCY_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -117,13 +112,12 @@ impl Scheduler {
         self.runtime.spawn(select_first(cycles, forward_stop));
     }
 
-    /// Waits for [`Cycle::finish_cycles`]. `request_timeout` is the longest of any table.
-    pub fn wait_for_writers(&self, request_timeout: Duration) {
+    /// Waits for [`Cycle::finish_cycles`].
+    pub fn wait_for_writers(&self) {
         self.stop_sender.send_replace(());
-        let duration = STOP_TIMEOUT_MAX.min(STOP_TIMEOUT + STOP_REQUEST_COUNT * request_timeout);
-        if self.runtime.block_on(async { timeout(duration, self.stop_sender.closed()).await }).is_err() {
+        if self.runtime.block_on(async { timeout(STOP_TIMEOUT, self.stop_sender.closed()).await }).is_err() {
             let count = self.stop_sender.receiver_count();
-            tracing::error!("{count} pieces of equipment may lack the safe setpoints after {duration:?}");
+            tracing::error!("{count} pieces of equipment may lack the safe setpoints after {STOP_TIMEOUT:?}");
         }
     }
 

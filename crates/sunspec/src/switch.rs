@@ -1,6 +1,6 @@
 //! An enumeration that connects and disconnects the equipment.
 
-use crate::points::{Point, Setting, get_point};
+use crate::points::{Point, Setting, check_setting, get_point};
 use anyhow::{Context, Result, ensure};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,8 +19,8 @@ pub struct Switch {
     opening_setpoints: BTreeSet<i32>,
 }
 
-/// Returns the point with its value, if `model` shows that the equipment is disconnected.
-pub fn find_open_contact(model: &[u16]) -> Option<Setting> {
+/// Returns the point that shows the connection with its value, and whether that means connected.
+fn decode_contact(model: &[u16]) -> Option<(Setting, bool)> {
     // A battery is connected, in standby, or protecting its state of charge.
     let (name, closed_states) = match model[0] {
         701 => ("ConnSt", 1..=1),
@@ -28,7 +28,12 @@ pub fn find_open_contact(model: &[u16]) -> Option<Setting> {
         _ => return None,
     };
     let point = get_point(model[0], name);
-    point.decode_integer(model).filter(|state| !closed_states.contains(state)).map(|state| (point, state))
+    point.decode_integer(model).map(|state| ((point, state), closed_states.contains(&state)))
+}
+
+/// Returns the point with its value, if `model` shows that the equipment is disconnected.
+pub fn find_open_contact(model: &[u16]) -> Option<Setting> {
+    decode_contact(model).and_then(|(setting, is_closed)| (!is_closed).then_some(setting))
 }
 
 impl Switch {
@@ -66,9 +71,20 @@ impl Switch {
         }
     }
 
-    /// Returns whether `model` shows the opening value, and a battery no connection.
-    pub fn is_open(&self, model: &[u16]) -> bool {
-        let has_state = self.point.model_id == 802 && get_point(802, "State").decode_integer(model).is_some();
-        self.point.decode_integer(model) == Some(self.opening.1) && (!has_state || find_open_contact(model).is_some())
+    /// Returns the model that shows whether the equipment is connected. The switch's own point is only the last command.
+    pub fn get_state_model_id(&self) -> u16 {
+        if self.point.model_id == 802 { 802 } else { 701 }
+    }
+
+    /// Returns whether `models` show the opening value and no connection. If the equipment `has_state_model`, that must be
+    /// among them.
+    pub fn is_open(&self, models: &BTreeMap<u16, Vec<u16>>, has_state_model: bool) -> bool {
+        let has_opening_value =
+            models.get(&self.point.model_id).is_some_and(|model| check_setting(model, self.opening).is_ok());
+        let may_be_connected = match models.get(&self.get_state_model_id()) {
+            Some(model) => decode_contact(model).is_some_and(|(_, is_closed)| is_closed),
+            None => has_state_model,
+        };
+        has_opening_value && !may_be_connected
     }
 }

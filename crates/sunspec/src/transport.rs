@@ -1,6 +1,7 @@
 //! The Modbus TCP connection to one endpoint: it connects, and reads and writes registers.
 
 use crate::socket::{Socket, SocketHandle};
+use crate::unit_outage::OutageTracker;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use quorumloop_configuration::Address;
 use std::fmt;
@@ -43,6 +44,10 @@ pub fn is_refusal(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(IllegalFunction | IllegalDataAddress | IllegalDataValue))
 }
 
+fn describe_exception(exception: ExceptionCode) -> anyhow::Error {
+    anyhow::Error::new(exception).context(format!("Modbus exception {}", u8::from(exception)))
+}
+
 pub struct Transport {
     pub endpoint: Endpoint,
     pub request_timeout: Duration,
@@ -68,6 +73,7 @@ pub struct Transport {
     active_at: Instant,
     /// The process has stood still in this cycle, so what it has read is outdated.
     was_paused: bool,
+    pub outage_tracker: OutageTracker,
 }
 
 impl Transport {
@@ -87,6 +93,7 @@ impl Transport {
             response_time: Duration::ZERO,
             active_at: Instant::now(),
             was_paused: false,
+            outage_tracker: OutageTracker::default(),
         }
     }
 
@@ -151,6 +158,7 @@ impl Transport {
     pub fn start_cycle(&mut self) {
         self.may_restore |= !self.is_connected() && self.connect_at <= Instant::now();
         (self.active_at, self.was_paused) = (Instant::now(), false);
+        self.outage_tracker.start_cycle();
     }
 
     /// Returns whether it has tried to replace the connection. If that has failed, the next request gives the cause.
@@ -190,19 +198,26 @@ impl Transport {
             Some(ExceptionCode::ServerDeviceBusy) => true,
             exception => exception.is_some() && is_repeatable && !is_refusal(error),
         };
-        for delay in REPEAT_DELAYS {
-            match self.send_request_once(request.clone()).await {
-                Err(error) if may_repeat(&error) => sleep(delay).await,
-                result => return result,
+        self.outage_tracker.start_request().map_err(describe_exception)?;
+        let mut delays = REPEAT_DELAYS.into_iter();
+        loop {
+            let sent_at = Instant::now();
+            let result = self.send_request_once(request.clone()).await;
+            let error = result.as_ref().err();
+            self.outage_tracker.record_result(error.and_then(anyhow::Error::downcast_ref).copied(), sent_at);
+            // Once the bridge has failed all repeats of one request, further repeats would only occupy it.
+            let is_unit_silent = self.outage_tracker.get_failure_count() > REPEAT_DELAYS.len();
+            match delays.next().filter(|_| error.is_some_and(may_repeat) && !is_unit_silent) {
+                Some(delay) => sleep(delay).await,
+                None => return result,
             }
         }
-        self.send_request_once(request).await
     }
 
     /// Any failure but a Modbus exception closes the connection, so that no late response is taken for a later one.
     async fn send_request_once(&mut self, request: Request<'_>) -> Result<Response> {
         self.detect_pause();
-        let is_write = matches!(request, Request::WriteMultipleRegisters(..));
+        let is_write = !matches!(request, Request::ReadHoldingRegisters(..));
         ensure!(!(is_write && self.was_paused), "the node was paused between reading and writing");
         let (client, sent_at) = (self.client.as_mut().map_err(|cause| anyhow!("{cause}"))?, Instant::now());
         let cause = match timeout(self.request_timeout, client.call(request)).await {
@@ -211,9 +226,7 @@ impl Transport {
                 self.response_time = sent_at.elapsed().max(self.response_time.mul_f32(RESPONSE_TIME_DECAY));
                 return Ok(response);
             }
-            Ok(Ok(Err(exception))) => {
-                return Err(exception).context(format!("Modbus exception {}", u8::from(exception)));
-            }
+            Ok(Ok(Err(exception))) => return Err(describe_exception(exception)),
             // For the end of the stream, the library gives an unrelated error number.
             Ok(Err(tokio_modbus::Error::Transport(error))) if error.raw_os_error().is_some() => CLOSED_CAUSE.into(),
             Ok(Err(error)) => format!("invalid response: {error}"),
@@ -239,11 +252,20 @@ impl Transport {
 
     /// Unless it `is_repeatable`, only "busy" is repeated: the equipment may have executed it despite another exception.
     pub async fn write_registers(&mut self, address: u16, registers: &[u16], is_repeatable: bool) -> Result<()> {
-        let response =
-            self.send_request(Request::WriteMultipleRegisters(address, registers.into()), is_repeatable).await?;
         let count = registers.len() as u16;
-        let is_echo = response == Response::WriteMultipleRegisters(address, count);
-        ensure!(is_echo, "the response does not confirm {count} registers at {address}");
+        let request = Request::WriteMultipleRegisters(address, registers.into());
+        let (response, expected) = match (self.send_request(request, is_repeatable).await, registers) {
+            // Some equipment takes one register only with function code 6. A refused request has had no effect.
+            (Err(refusal), &[value]) if is_refusal(&refusal) => {
+                let result = self.send_request(Request::WriteSingleRegister(address, value), is_repeatable).await;
+                let is_unsupported =
+                    |error: &anyhow::Error| error.downcast_ref() == Some(&ExceptionCode::IllegalFunction);
+                let response = result.map_err(|error| if is_unsupported(&error) { refusal } else { error })?;
+                (response, Response::WriteSingleRegister(address, value))
+            }
+            (result, _) => (result?, Response::WriteMultipleRegisters(address, count)),
+        };
+        ensure!(response == expected, "the response does not confirm {count} registers at {address}");
         Ok(())
     }
 }

@@ -6,12 +6,13 @@
 use crate::configuration::EquipmentGroup;
 use crate::connection::Connection;
 use crate::controls::{Controls, decode_local_control};
+use crate::function_writer::FunctionWriter;
 use crate::loop_state::{Arming, FAILURE_TIMEOUT, LoopState, RESPONSE_DELAY_MIN, State};
 use crate::points::{Point, check_setting};
 use crate::records::EquipmentRecord;
 use crate::response_filter::ResponseFilter;
 use crate::saturation::OutputLost;
-use crate::scheduler::{Cycle, URGENCY_INTERVAL, select_first};
+use crate::scheduler::{Cycle, STOP_TIMEOUT, URGENCY_INTERVAL, select_first};
 use crate::switch::find_open_contact;
 use crate::timer::Timer;
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -28,8 +29,6 @@ const RETRY_DELAY_MAX: Duration = Duration::from_millis(50);
 const OPENING_INTERVAL: Duration = Duration::from_millis(500);
 /// The time in which the equipment must show an opening write.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
-/// The cycles that a stopping node repeats while they fail.
-const STOP_RETRY_COUNT: usize = 2;
 
 pub struct Writer {
     state: Arc<Mutex<LoopState>>,
@@ -185,23 +184,28 @@ impl Writer {
         if let Some((point, integer)) = contacts.next().filter(|_| state.has_switch()) {
             bail!("the equipment is disconnected: {point} is {integer}");
         }
-        state.reversal.clone().map_or(Ok(()), |reversal| Err(advise_arming(reversal)))
+        state.latch.clone().map_or(Ok(()), |cause| Err(advise_arming(cause)))
     }
 
     /// Passes the result of the reads to the loop, and returns what needs an operator.
     fn update_status(&mut self, connection: &Connection, is_complete: bool) -> Result<()> {
         let (state, mut result) = (&mut *self.state.lock(), Ok(()));
         let (models, mut idle_flags) = (&self.controls.models, Vec::new());
+        // In any other state, the power is not that of the setpoints.
+        let is_following = state.read_state() == State::Following;
         for writer in &mut self.controls.functions {
             let measured = models.get(&701).and_then(|model| writer.decode_measurement(model));
-            idle_flags.extend(
-                measured.map(|measured| (measured - writer.safe_value).abs() < writer.function.get_tolerance()),
-            );
-            if let (Some(model), true) = (models.get(&704), is_complete) {
-                state.reversal =
-                    state.reversal.take().or(writer.check_direction(measured).err().map(|error| error.to_string()));
+            let is_idle =
+                measured.is_some_and(|measured| (measured - writer.safe_value).abs() < writer.function.get_tolerance());
+            idle_flags.extend(writer.function.measurement.map(|_| is_idle));
+            let Some(model) = models.get(&704) else { continue };
+            result = result.and(writer.predict_reversion(model));
+            let mut latch = writer.check_panel_actions(model);
+            if is_complete {
+                latch = latch.and(writer.check_direction(measured.filter(|_| is_following)));
                 result = result.and(writer.check_delivery(model, measured));
             }
+            state.latch = state.latch.take().or(latch.err().map(|error| error.to_string()));
         }
         let armed = self.check_armed(state);
         let table = &mut state.tables[self.table_index];
@@ -232,7 +236,7 @@ impl Writer {
             connection.restore_connection().await;
             let (state, setpoint) = {
                 let mut state = self.state.lock();
-                writer.safe_value = state.compute_safe_value(&writer.function);
+                writer.set_safe_value(state.compute_safe_value(&writer.function));
                 (state.read_state(), state.read_setpoints().values[writer.function.setpoint_index])
             };
             let write = async {
@@ -267,23 +271,30 @@ impl Writer {
             let may_open = state.may_open() && state.tables[self.table_index].opening.has_tried_zero;
             may_open && !std::mem::replace(&mut state.tables[self.table_index].opening.has_tried_opening, true)
         };
+        if is_first {
+            connection.clear_backoffs();
+        }
         let is_due = is_first || self.opened_at.is_none_or(|time| time.elapsed() >= OPENING_INTERVAL);
         for switch in &self.controls.switches {
             connection.restore_connection().await;
-            let model = self.controls.models.get(&switch.point.model_id);
             let is_requested = {
                 let mut state = self.state.lock();
                 state.may_open()
                     && state.tables[self.table_index].opening.has_tried_opening
                     && switch.is_opened_by(&state.read_setpoints().values)
             };
-            if is_requested && model.is_none_or(|model| !switch.is_open(model)) {
+            let has_state_model = connection.record.find_model(switch.get_state_model_id()).is_ok();
+            if is_requested && !switch.is_open(&self.controls.models, has_state_model) {
                 closed_point = Some(switch.point);
                 if is_due {
                     result = result.and(connection.write_setting(switch.opening).await);
                     self.opened_at = result.is_ok().then(Instant::now);
                 }
             }
+        }
+        {
+            let opening = &mut self.state.lock().tables[self.table_index].opening;
+            opening.has_opened |= opening.has_tried_opening && result.is_ok();
         }
         let is_stuck = self.opening_timer.update_condition(closed_point.is_some()).has_lasted(OPENING_TIMEOUT);
         let Some(point) = closed_point.filter(|_| is_stuck) else { return result };
@@ -329,6 +340,14 @@ impl Writer {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether no write is left to do, since the revert timers have done it and no switch is yet to open.
+    fn is_equipment_safe(&self) -> bool {
+        let state = &mut *self.state.lock();
+        let is_opening = state.read_state() == State::Opening && !self.controls.switches.is_empty();
+        let is_switch_pending = is_opening && !state.tables[self.table_index].opening.has_opened;
+        !is_switch_pending && self.controls.functions.iter().all(FunctionWriter::has_reverted)
     }
 
     /// Returns the result of the writes, and that of the rest.
@@ -389,9 +408,9 @@ impl Cycle for Writer {
     /// The engine's last setpoints are the safe ones.
     async fn finish_cycles(&mut self, connection: &mut Connection) -> Result<()> {
         self.state.lock().arming = Arming::Finished(Err("the actuator node has stopped".into()));
-        let mut retries = 0..STOP_RETRY_COUNT;
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        connection.clear_backoffs();
         loop {
-            connection.clear_backoffs();
             connection.transport.wait_for_retry().await;
             let (written, result) = self.update_equipment(connection).await;
             let state = self.state.lock().read_state();
@@ -399,7 +418,9 @@ impl Cycle for Writer {
             let needs_read =
                 state == State::Unverified || self.controls.functions.iter().any(|writer| writer.safe_value != 0.0);
             match if needs_read && self.read_at.is_none() { written.and(result) } else { written } {
-                Err(error) => ensure!(retries.next().is_some(), error),
+                // Waiting for unreachable equipment that is safe would only delay the restart of the other loops.
+                Err(error) if self.is_equipment_safe() || deadline <= Instant::now() => return Err(error),
+                Err(_) => sleep(RETRY_DELAY_MAX).await,
                 Ok(()) if self.state.lock().is_opening_pending(self.table_index) => sleep(URGENCY_INTERVAL).await,
                 Ok(()) => return Ok(()),
             }

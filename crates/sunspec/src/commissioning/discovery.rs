@@ -126,7 +126,7 @@ pub async fn discover_equipment(group: &EquipmentGroup, loop_index: usize) -> Re
     let longest_model = record.models.iter().max_by_key(|model| count_used_registers(model.id));
     record.read_count_max = find_read_count_max(&mut transport, *longest_model.expect("there is model 1")).await?;
     record.identity =
-        Identity::decode_model(&read_in_parts(&mut transport, common_model, record.read_count_max).await?);
+        Identity::decode_model(&read_in_parts(&mut transport, common_model, record.read_count_max).await?.concat());
     record.zero_models = vec![703, 704, 705, 706, 711, 712, 715];
     record.zero_models.extend((record.identity == Identity::default()).then_some(COMMON_MODEL_ID));
     let mut connection = Connection::from_transport(transport, Arc::new(record.clone()));

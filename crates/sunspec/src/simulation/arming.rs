@@ -66,6 +66,11 @@ fn neither_a_command_nor_a_restart_nor_the_revert_timer_undoes_an_action_at_the_
             simulation.run_for(10.0);
             assert!(simulation.take_powers_kw().iter().all(|&power_kw| power_kw == 0.0), "action {index}");
             simulation.assert_alarm(ARM_ALARM);
+            // The controller trips on an open switch, for 300 s.
+            if simulation.get_equipment().get_integer("802.SetOp") == DISCONNECT {
+                assert!(simulation.arm_equipment().unwrap_err().contains("tripped"));
+                simulation.run_for(300.0);
+            }
             simulation.arm_equipment().unwrap();
             wait_for_return(&mut simulation);
             assert!(simulation.take_step_max_kw() <= RAMP_STEP_MAX_KW, "action {index}");
@@ -184,4 +189,61 @@ fn no_power_flows_while_a_longer_revert_time_runs() {
     simulation.run_for(20.0);
     simulation.assert_alarm("above revert_timeout_s = 3");
     assert!(simulation.take_powers_kw().iter().all(|&power_kw| power_kw == 0.0));
+}
+
+#[test]
+fn arm_is_refused_during_a_grid_trip() {
+    let mut simulation = Simulation::start_at_power(&create_table(""));
+    for name in ["701.LNV", "701.VL1", "701.VL2", "701.VL3"] {
+        simulation.get_equipment().set_integer(name, 498);
+    }
+    simulation.run_for(2.0);
+    assert!(simulation.arm_equipment().unwrap_err().contains("tripped"));
+}
+
+#[test]
+fn a_setpoint_that_was_disabled_in_local_control_needs_arm_although_its_timer_has_enabled_it() {
+    for has_restart in [false, true] {
+        let mut simulation = Simulation::start_at_power(&create_table("revert_timeout_s = 10"));
+        simulation.get_equipment().revert_timer = RevertTimer::Enabling;
+        simulation.get_equipment().set_integer("802.LocRemCtl", 1);
+        simulation.run_for(2.0);
+        simulation.get_equipment().set_integer("704.WSetEna", 0);
+        simulation.wait_for_integer(10.0, "704.WSetEna", 1);
+        if has_restart {
+            simulation.restart_nodes();
+        }
+        simulation.get_equipment().set_integer("802.LocRemCtl", 0);
+        simulation.take_powers_kw();
+        simulation.run_for(10.0);
+        assert!(simulation.take_powers_kw().iter().all(|&power_kw| power_kw == 0.0));
+        simulation.assert_alarm("704.WSetEna was 0: run `quorumloop arm");
+        simulation.arm_equipment().unwrap();
+        wait_for_return(&mut simulation);
+    }
+}
+
+#[test]
+fn an_arm_that_fails_does_not_end_the_latch_for_reversed_power() {
+    let mut simulation = Simulation::start_at_power(&create_table("").replace("= \"701.W\"", "= { constant = 0 }"));
+    simulation.get_equipment().gain = -1.0;
+    simulation.run_for(4.0);
+    simulation.get_equipment().faults.insert(704, Fault::Silence);
+    simulation.run_for(1.0);
+    assert!(simulation.arm_equipment().is_err());
+    simulation.get_equipment().faults.clear();
+    simulation.take_powers_kw();
+    simulation.run_for(12.0);
+    assert!(simulation.take_powers_kw().iter().all(|&power_kw| power_kw == 0.0));
+    simulation.assert_alarm("the power moves against its setpoint");
+}
+
+#[test]
+fn charging_in_local_control_is_no_reversal() {
+    let mut simulation = Simulation::start_at_power(&create_table("").replace("= \"701.W\"", "= { constant = 0 }"));
+    simulation.get_equipment().local_power_kw = Some(-300.0);
+    simulation.get_equipment().set_integer("802.LocRemCtl", 1);
+    simulation.run_for(10.0);
+    simulation.get_equipment().set_integer("802.LocRemCtl", 0);
+    simulation.wait_for_power(POWER_KW);
 }

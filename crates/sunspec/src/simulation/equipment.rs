@@ -31,6 +31,9 @@ pub const BATTERY_PORT: u16 = 5022;
 const VENDOR_MODEL_ID: u16 = 64000;
 const BASE_ADDRESS: usize = 40000;
 const READ_FUNCTION: u8 = 3;
+const SINGLE_WRITE_FUNCTION: u8 = 6;
+/// A write may carry a setpoint of this age, since a test may delay the request.
+const SETPOINT_AGE_MAX: Duration = Duration::from_secs(1);
 /// Of the last register of `1.SN`, in its model.
 const SERIAL_NUMBER_OFFSET: usize = 65;
 pub const SERIAL_NUMBER: u16 = 0x3031;
@@ -105,6 +108,7 @@ struct ClientView {
     local_indexes: BTreeSet<usize>,
     /// The revert flags of the setpoints that it has last read as disabled.
     clearable_flags: BTreeSet<&'static str>,
+    has_zero_response: bool,
 }
 
 pub struct Equipment {
@@ -164,6 +168,17 @@ pub struct Equipment {
     pub has_closed_under_power: bool,
     pub is_heartbeat_frozen: bool,
     pub request_count: usize,
+    /// It refuses function code 16 for one register.
+    pub needs_function_code_6: bool,
+    /// It acknowledges a write of this point, and neither stores it nor starts a timer.
+    pub ignored_point: Option<&'static str>,
+    /// The next response on each connection that includes this point has only zeros.
+    pub zeroed_point: Option<&'static str>,
+    /// The power while `802.LocRemCtl` is 1, if it is not that of the setpoint.
+    pub local_power_kw: Option<f32>,
+    /// The recent values of `704.WSet` in kW and of `704.WMaxLimPct` in percent that the replicas have agreed, oldest first.
+    /// Empty during commissioning.
+    pub agreed_setpoints: VecDeque<(Instant, [f32; 2])>,
     /// By port, oldest first.
     connections: BTreeMap<u16, VecDeque<JoinHandle<Option<()>>>>,
     /// By function prefix.
@@ -278,6 +293,11 @@ impl Equipment {
             has_closed_under_power: false,
             is_heartbeat_frozen: false,
             request_count: 0,
+            needs_function_code_6: false,
+            ignored_point: None,
+            zeroed_point: None,
+            local_power_kw: None,
+            agreed_setpoints: VecDeque::new(),
             connections: BTreeMap::new(),
             revert_times: BTreeMap::new(),
         }));
@@ -353,6 +373,12 @@ impl Equipment {
     }
 
     fn apply_write(&mut self, name: &str, integer: i128) {
+        if self.ignored_point == Some(name) {
+            return;
+        }
+        if ["703.ES", "715.OpCtl"].contains(&name) {
+            self.set_integer("701.ConnSt", integer);
+        }
         if (name, integer) == ("802.SetOp", CONNECT) {
             self.has_closed_under_power |= self.get_integer("704.WSet") != 0;
             self.set_integer("701.ConnSt", 1);
@@ -421,6 +447,7 @@ impl Equipment {
             _ => self.get_integer("704.WSet") as f32 / COUNTS_PER_KW as f32,
         };
         let target_kw = if is_running && self.get_integer("704.WSetEna") == 1 { self.gain * setpoint_kw } else { 0.0 };
+        let target_kw = self.local_power_kw.filter(|_| self.get_integer("802.LocRemCtl") == 1).unwrap_or(target_kw);
         let elapsed_s = (now - std::mem::replace(&mut self.advanced_at, now)).as_secs_f32().max(1e-6);
         let (power_kw, step_max_kw) = (self.get_power_kw(), self.ramp_kw_per_s * elapsed_s);
         let power_kw = if is_running { target_kw.clamp(power_kw - step_max_kw, power_kw + step_max_kw) } else { 0.0 };
@@ -458,15 +485,35 @@ impl Equipment {
         }
     }
 
+    pub fn record_agreed_setpoints(&mut self, values: [f32; 2]) {
+        self.agreed_setpoints.push_back((Instant::now(), values));
+        while self.agreed_setpoints.pop_front_if(|(time, _)| time.elapsed() > SETPOINT_AGE_MAX).is_some() {}
+    }
+
+    /// Returns whether a write is a safe value, or lies between no power and a recently agreed setpoint.
+    fn is_agreed(&self, name: &str, integer: i128) -> bool {
+        let (index, safe_value) = match name {
+            "704.WSet" => (0, 0.0),
+            "704.WMaxLimPct" => (1, 100.0),
+            _ => return true,
+        };
+        // Both count hundredths.
+        let value = integer as f32 / 100.0;
+        let is_within = |agreed: f32| (agreed.min(0.0) - 0.01..=agreed.max(0.0) + 0.01).contains(&value);
+        let mut agreed_values = self.agreed_setpoints.iter().map(|(_, values)| values[index]);
+        value == safe_value || self.agreed_setpoints.is_empty() || agreed_values.any(is_within)
+    }
+
     /// Records the write if it breaks a rule, whether or not it takes effect.
     fn check_write(&mut self, name: &str, integer: i128, view: &ClientView) {
         let is_value = ["704.WSet", "704.WSetPct", "704.WSetPctRvrt", "704.VarSet", "715.ControllerHb", "802.CtrlHb"]
             .contains(&name)
             || name.starts_with("704.WMaxLimPct");
         let is_opening = [("802.SetOp", DISCONNECT), ("703.ES", 0), ("715.OpCtl", 0)].contains(&(name, integer));
-        let is_disabling = view.clearable_flags.contains(name) && integer == 0;
+        let is_disabling = (view.clearable_flags.contains(name) || name.ends_with("SetRvrt")) && integer == 0;
         let rules = [
             (view.has_commissioned_identity, "to unverified equipment"),
+            (self.is_agreed(name, integer), "without an agreed setpoint"),
             (view.local_indexes.is_empty(), "under local control"),
             (is_value || is_opening || is_disabling || self.is_arming, "outside arm"),
         ];
@@ -492,7 +539,15 @@ impl Equipment {
             (Some(Fault::DataException(exception)), READ_FUNCTION) if count > 2 => Err(exception),
             (_, READ_FUNCTION) => {
                 let mut registers = self.registers.get(index..index + count).ok_or(ILLEGAL_ADDRESS)?.to_vec();
-                if fault == Some(Fault::Zeros) {
+                let zeroed_index = self.zeroed_point.map(|name| self.find_point(name));
+                let zeroed_index =
+                    zeroed_index.map(|point| self.model_ranges[&point.model_id].start + usize::from(point.offset));
+                if zeroed_index.is_some_and(|zeroed| (index..index + count).contains(&zeroed))
+                    && !view.has_zero_response
+                {
+                    view.has_zero_response = true;
+                    registers.fill(0);
+                } else if fault == Some(Fault::Zeros) {
                     let header_size = if self.model_ranges.values().any(|range| range.start == index) { 2 } else { 0 };
                     registers[header_size..].fill(0);
                 } else {
@@ -507,8 +562,12 @@ impl Equipment {
                 let offset = index - self.model_ranges[&model_id.unwrap()].start;
                 let is_target = |point: &&Point| (Some(point.model_id), point.offset.into()) == (model_id, offset);
                 let name = POINTS.iter().find(is_target).unwrap().to_string();
+                let bytes = &request[if request[0] == SINGLE_WRITE_FUNCTION { 3 } else { 6 }..];
                 let integer =
-                    request[7..].iter().fold(i128::from(request[6] as i8), |bits, &byte| bits << 8 | i128::from(byte));
+                    bytes[1..].iter().fold(i128::from(bytes[0] as i8), |bits, &byte| bits << 8 | i128::from(byte));
+                if self.needs_function_code_6 && request[0] != SINGLE_WRITE_FUNCTION && count == 1 {
+                    return Err(ILLEGAL_ADDRESS);
+                }
                 self.check_write(&name, integer, view);
                 if let Some(Fault::Exception(exception) | Fault::WriteException(exception)) = fault {
                     return Err(exception);

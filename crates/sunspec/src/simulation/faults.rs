@@ -383,3 +383,69 @@ fn known_issue_a_scale_factor_that_changes_before_a_write_causes_no_wrong_write(
     simulation.run_for(2.0);
     assert!(simulation.get_equipment().rescaled_duration.is_zero(), "a write had the wrong scale");
 }
+
+#[test]
+fn a_trip_during_local_control_opens_only_after_the_safe_values() {
+    let tables = split_table(&create_table("")).replacen("addresses =", "revert_timeout_s = 30\naddresses =", 1);
+    for (table, phase_count) in [(tables, 3), (create_table("revert_timeout_s = 30"), 1)] {
+        for phase_index in 0..phase_count {
+            let mut simulation = Simulation::start_at_power(&table);
+            simulation.get_equipment().port_delays.insert(INVERTER_PORT, Duration::from_millis(5));
+            simulation.get_equipment().ramp_kw_per_s = 4000.0;
+            simulation.get_equipment().set_integer("802.LocRemCtl", 1);
+            simulation.run_for(1.0);
+            simulation.dispatch_power(0.0, TRIP);
+            simulation.run_for(2.0 + 0.02 * f64::from(phase_index));
+            simulation.get_equipment().set_integer("802.LocRemCtl", 0);
+            simulation.wait_for_integer(0.5, "802.SetOp", DISCONNECT);
+            assert!(matches!(simulation.get_equipment().opening_powers_kw[..], [..75.0]));
+        }
+    }
+}
+
+#[test]
+fn an_inverter_that_connects_during_a_trip_is_stopped_again_or_reported() {
+    for name in ["703.ES", "715.OpCtl"] {
+        let table = create_table("").replace("\"802.SetOp\"", &format!("\"{name}\"")).replace("3 = 2 }", "3 = 0 }");
+        let mut simulation = Simulation::start_at_power(&table);
+        simulation.dispatch_power(0.0, TRIP);
+        simulation.wait_for_integer(0.3, "701.ConnSt", 0);
+        simulation.run_for(1.0);
+        assert_eq!((simulation.count_writes(name), simulation.get_alarm()), (1, String::new()));
+        simulation.get_equipment().set_integer("701.ConnSt", 1);
+        simulation.wait_for_integer(0.6, "701.ConnSt", 0);
+        simulation.get_equipment().ignored_point = Some(name);
+        simulation.get_equipment().set_integer("701.ConnSt", 1);
+        simulation.run_for(5.5);
+        simulation.assert_alarm("still connected");
+    }
+}
+
+#[test]
+fn equipment_that_needs_function_code_6_is_armed_and_tripped() {
+    let mut simulation = Simulation::new(&create_table(""), &STANDARD_MODELS);
+    simulation.get_equipment().needs_function_code_6 = true;
+    simulation.start_site();
+    simulation.reach_power();
+    simulation.dispatch_power(0.0, TRIP);
+    simulation.wait_for_integer(0.1, "802.SetOp", DISCONNECT);
+}
+
+#[test]
+fn a_dead_unit_occupies_its_bridge_little_and_gets_a_trip_once_any_of_it_returns() {
+    for returning_model_ids in [&[1, 701, 704, 715, 802][..], &[802]] {
+        let mut simulation = Simulation::start_at_power(&create_table(""));
+        simulation.get_equipment().port_delays.insert(5020, Duration::from_millis(50));
+        simulation.get_equipment().faults.extend(STANDARD_MODELS.map(|(id, _)| (id, Fault::Exception(BRIDGE_TIMEOUT))));
+        simulation.run_for(3.0);
+        simulation.get_equipment().request_count = 0;
+        simulation.run_for(20.0);
+        let request_count = simulation.get_equipment().request_count;
+        assert!(request_count <= 50, "{request_count} requests of 50 ms in 20 s");
+        simulation.dispatch_power(0.0, TRIP);
+        simulation.run_for(5.0);
+        simulation.get_equipment().faults.retain(|id, _| !returning_model_ids.contains(id));
+        let timeout_s = if returning_model_ids.len() == 1 { 10.0 } else { 2.0 };
+        simulation.wait_for_integer(timeout_s, "802.SetOp", DISCONNECT);
+    }
+}

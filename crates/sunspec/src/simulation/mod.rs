@@ -1,6 +1,7 @@
 //! The gateway of both nodes and the controller `droop` in virtual time. No host stall excuses a dip or a step here.
 
 mod arming;
+mod behaviors;
 mod campaign;
 mod commissioning;
 pub mod equipment;
@@ -8,6 +9,7 @@ mod faults;
 mod interruptions;
 mod parameters;
 mod ramps;
+mod stops;
 
 use crate::actuator::GatewayActuator;
 use crate::commissioning::discovery::discover_equipment;
@@ -159,6 +161,7 @@ impl Simulation {
         let (mut records, mut notes) = (Vec::new(), Vec::new());
         let options = ProofOptions { closes_switches, keeps_armed: true, is_cancelled: Arc::default() };
         self.get_equipment().is_arming = true;
+        self.get_equipment().agreed_setpoints.clear();
         let started_at = self.runtime.block_on(async { tokio::time::Instant::now() });
         let result = self.runtime.block_on(async {
             for group in &self.groups {
@@ -225,8 +228,10 @@ impl Simulation {
         let channel_indexes = (0..program.get_description().channels.len()).collect();
         let limit_source = LimitSource::new(&self.configuration, 0);
         let mut sensor = GatewaySensor::new(self.period_duration);
-        let (state, actuator) =
+        let (mut state, actuator) =
             LoopState::new("site0/0".into(), &self.groups, program, self.period_duration, limit_source.clone());
+        // The data directory keeps it.
+        state.latch = self.loop_state.as_ref().and_then(|former| former.lock().latch.clone());
         let (state, mut tasks) = (self.loop_state.insert(Arc::new(Mutex::new(state))), [Vec::new(), Vec::new()]);
         for (group, record) in self.groups.iter().zip(&self.records) {
             let poller = Poller::new(&mut sensor, group, record, &channel_indexes, &limit_source);
@@ -319,6 +324,12 @@ impl Simulation {
         let command = self.command.as_ref().map(|values| &values[..]);
         program.execute_step_with_command(&context, &frames, command, &mut self.state, &mut setpoints).unwrap();
         actuator.apply_setpoints(period, &setpoints);
+        let find_agreed_value = |name: &str| {
+            let mut functions = self.groups.iter().flat_map(|group| group.list_functions());
+            let function = functions.find(|function| function.point.name == name);
+            function.map_or(0.0, |function| setpoints[function.setpoint_index] * function.base.signum() as f32)
+        };
+        self.equipment.lock().record_agreed_setpoints(["WSet", "WMaxLimPct"].map(find_agreed_value));
         self.feedback =
             actuator.is_output_confirmed().then(|| actuator.get_clamped_setpoints().unwrap_or(&setpoints).to_vec());
     }

@@ -1,6 +1,6 @@
 //! The power has neither a needless dip nor a step.
 
-use super::equipment::{BRIDGE_TIMEOUT, BUSY, Equipment, Fault, STANDARD_MODELS};
+use super::equipment::{BRIDGE_TIMEOUT, BUSY, COUNTS_PER_KW, Equipment, Fault, STANDARD_MODELS};
 use super::{POWER_KW, RUN, Simulation, TOLERANCE_KW, create_table};
 use std::time::Duration;
 
@@ -188,5 +188,66 @@ fn a_stall_during_a_short_clamp_causes_no_step() {
         // After a short dip the controller returns to its previous setpoint at once.
         let step_kw = simulation.take_step_max_kw();
         assert!(step_kw <= 50.0 + CLAMP_STEP_MAX_KW, "{step_kw} kW, {remainder_s} s after a stall of {stall_s} s");
+    }
+}
+
+#[test]
+fn the_power_returns_on_a_ramp_after_a_clamp_of_any_value_and_duration() {
+    for (clamp_kw, duration_s) in [(0, 3.0), (0, 6.0), (30, 6.0), (200, 3.0), (200, 20.0)] {
+        let mut simulation = Simulation::start_at_power(&create_table(""));
+        simulation.get_equipment().clamp_kw = clamp_kw;
+        simulation.get_equipment().set_integer("704.WSet", clamp_kw * COUNTS_PER_KW);
+        simulation.run_for(duration_s);
+        simulation.get_equipment().clamp_kw = 2500;
+        simulation.wait_until(5.0, |equipment| equipment.get_power_kw() >= POWER_KW - TOLERANCE_KW);
+        assert!(simulation.take_step_max_kw() <= CLAMP_STEP_MAX_KW, "{clamp_kw} kW for {duration_s} s");
+    }
+}
+
+#[test]
+fn the_power_follows_a_rising_clamp_without_a_dip() {
+    for (delay_ms, rise_kw, interval_s) in [(0, 1, 0.1), (0, 50, 2.0), (0, 200, 4.0), (100, 1, 0.1), (100, 50, 2.0)] {
+        let mut simulation = start_with_write_delay(delay_ms);
+        simulation.get_equipment().clamp_kw = 1000;
+        simulation.dispatch_power(2000.0, RUN);
+        simulation.run_for(12.0);
+        simulation.take_powers_kw();
+        while simulation.get_equipment().clamp_kw < 1400 {
+            simulation.get_equipment().clamp_kw += rise_kw;
+            simulation.run_for(interval_s);
+        }
+        let powers_kw = simulation.take_powers_kw();
+        let is_rising = |pair: &[f32]| (-TOLERANCE_KW..=CLAMP_STEP_MAX_KW).contains(&(pair[1] - pair[0]));
+        assert_eq!(powers_kw.windows(2).find(|pair| !is_rising(pair)), None, "{delay_ms} ms, {rise_kw} kW");
+        assert!(simulation.get_equipment().get_power_kw() >= 1380.0, "{}", simulation.describe_state());
+    }
+}
+
+#[test]
+fn a_power_limit_that_the_equipment_has_lost_is_written_until_it_shows() {
+    let mut simulation = Simulation::start_with_power_limit();
+    simulation.run_for(3.0);
+    let limit = simulation.get_equipment().get_integer("704.WMaxLimPct");
+    assert!(limit < 9000, "limit is {limit}");
+    simulation.get_equipment().ignored_point = Some("704.WMaxLimPct");
+    simulation.get_equipment().set_integer("704.WMaxLimPct", 10_000);
+    simulation.run_for(4.0);
+    simulation.get_equipment().ignored_point = None;
+    simulation.wait_for_integer(1.1, "704.WMaxLimPct", limit);
+}
+
+#[test]
+fn one_response_of_zeros_in_a_split_read_leaves_the_power_unchanged() {
+    for (read_count_max, name) in
+        [(40, "701.VL1"), (40, "701.St"), (40, "701.W_SF"), (20, "704.VarSetEna"), (20, "802.State")]
+    {
+        let mut simulation = Simulation::new(&create_table(""), &STANDARD_MODELS);
+        simulation.get_equipment().read_count_max = read_count_max;
+        simulation.start_site();
+        simulation.reach_power();
+        simulation.take_powers_kw();
+        simulation.get_equipment().zeroed_point = Some(name);
+        simulation.run_for(3.0);
+        assert_steady_power(&simulation);
     }
 }
