@@ -282,6 +282,10 @@ def run_cases(deployment: Deployment, cases: Cases) -> Iterator[Run]:
         for loop, attributes in zip(loops, cases.values(), strict=True):
             vars(loop.equipment).update(attributes)
             stack.enter_context(serve_equipment(loop.equipment, loop.loop_id))
+        deployment.commission_equipment()
+        # Commissioning writes to each switch the position that it has.
+        for loop in loops:
+            loop.equipment.writes.clear()
         stack.enter_context(deployment.run_nodes())
         deployment.run_command("dispatch", "--all", f"active_power_kw={POWER_KW}", "reactive_power_kvar=0", "mode=1")
         with ThreadPoolExecutor(len(cases)) as executor:

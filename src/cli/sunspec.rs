@@ -85,7 +85,8 @@ fn ask_confirmation() -> Result<bool> {
 
 pub fn run_check(arguments: CheckSunspecArguments, registry: &Registry) -> Result<ExitCode> {
     let configuration = Configuration::read_file(&arguments.configuration.path, registry)?;
-    let (groups, file) = (list_equipment(&configuration)?, EquipmentFile::read_file(&configuration)?);
+    let lock = arguments.commission.then(|| EquipmentFile::lock_file(&configuration)).transpose()?;
+    let (groups, mut file) = (list_equipment(&configuration)?, EquipmentFile::read_file(&configuration)?);
     let selected_loops = select_loops(&arguments.selection, &configuration)?;
     let mut output = arguments.output.start_output();
     if arguments.commission {
@@ -98,8 +99,8 @@ pub fn run_check(arguments: CheckSunspecArguments, registry: &Registry) -> Resul
         accepts_unknown_identity: arguments.accept_unknown_identity,
     };
     let (mut error_count, loops) =
-        check_equipment(groups, &selected_loops, &configuration, &file, &options, &mut output)?;
-    if arguments.commission {
+        check_equipment(groups, &selected_loops, &configuration, &mut file, &options, &mut output)?;
+    if let Some(lock) = &lock {
         if let Some(description) = describe_test_power(&configuration, &loops) {
             writeln!(
                 output,
@@ -116,7 +117,8 @@ pub fn run_check(arguments: CheckSunspecArguments, registry: &Registry) -> Resul
         for signal in [SIGHUP, SIGINT, SIGTERM] {
             signal_hook::flag::register(signal, Arc::clone(&is_cancelled))?;
         }
-        error_count += commission_loops(file, loops, arguments.close, &is_cancelled, &mut output)?;
+        error_count +=
+            commission_loops(&configuration, (&file, lock), loops, arguments.close, &is_cancelled, &mut output)?;
     }
     output.print_result(format_args!("Errors: {error_count}"), json!({ "error_count": error_count }));
     Ok(if error_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -149,8 +149,10 @@ impl Connection {
     }
 
     pub async fn verify_identity(&mut self) -> Result<()> {
-        let identity = Identity::decode_model(&self.fetch_model(COMMON_MODEL_ID).await.context("cannot read model 1")?);
+        let model = self.fetch_model(COMMON_MODEL_ID).await.context("cannot read model 1")?;
         let expected = &self.record.identity;
+        let padded_identity = Some(Identity::decode_with_padding(&model)).filter(|identity| identity == expected);
+        let identity = padded_identity.unwrap_or_else(|| Identity::decode_model(&model));
         if identity != *expected {
             self.verified_at = None;
             return self.record_mismatch(COMMON_MODEL_ID, format!("found {identity}, expected {expected}"));

@@ -106,6 +106,14 @@ impl Function {
         Ok(())
     }
 
+    /// `rating` is in the unit of the point, or 0 if it is unknown.
+    pub fn check_rating(&self, rating: Option<f64>) -> Result<()> {
+        let Some(rating) = rating.filter(|&rating| rating > 0.0) else { return Ok(()) };
+        let (limit, limit_max) = (self.limit, (rating / self.base.abs()) as f32);
+        ensure!(limit <= limit_max, "limit = {limit} exceeds the rating in model 702: write limit = {limit_max}");
+        Ok(())
+    }
+
     /// Returns the settings of an active function, in three stages. Each must be in force before the next is written,
     /// since the mode and the enable flag could activate an old value. The function stays enabled after it reverts,
     /// because equipment without a setpoint may choose its own power.

@@ -3,6 +3,7 @@
 use crate::arm::{LoopStates, add_handlers};
 use crate::configuration::{EquipmentGroup, list_equipment};
 use crate::connection::Connection;
+use crate::function::Function;
 use crate::loop_changes::{TABLE_KEY, add_loop_handler, list_added_loops};
 use crate::loop_state::LoopState;
 use crate::poller::Poller;
@@ -46,12 +47,64 @@ pub struct Gateway {
 impl Gateway {
     /// Returns `None` if the configuration maps none of the node's channels or setpoints.
     pub fn find_for_node(daemon: &Daemon) -> Result<Option<Self>> {
-        let Some(gateway) = Self::find_in_configuration(&daemon.configuration, &daemon.node)? else { return Ok(None) };
-        // A loop that is not commissioned only raises an alarm, so that it does not stop the others.
-        if !gateway.loop_indexes.values().any(|&index| gateway.find_records(index).is_ok()) {
-            gateway.find_records(0)?;
+        let gateway = Self::find_in_configuration(&daemon.configuration, &daemon.node)?;
+        gateway.iter().try_for_each(Self::check_start)?;
+        Ok(gateway)
+    }
+
+    /// A loop that is not commissioned only raises an alarm, so that it does not stop the others. So do new loops that replace all
+    /// of a commissioned site's, since their commissioning needs this configuration.
+    fn check_start(&self) -> Result<()> {
+        let (group, records) = (&self.groups[0], &self.file.records);
+        let mut loop_indexes = 0..group.site.loops.len();
+        let is_site_known = records.keys().any(|name| name.rsplit_once('/').is_some_and(|(id, _)| id == group.site.id));
+        let are_loops_new = loop_indexes.clone().all(|index| !records.contains_key(&format_loop_name(group, index)));
+        if is_site_known && are_loops_new || loop_indexes.any(|index| self.find_records(index).is_ok()) {
+            return Ok(());
         }
-        Ok(Some(gateway))
+        self.find_records(0).map(drop)
+    }
+
+    /// Fails if the node `node_name` would not start with `next`, or would no longer drive a loop that it drives with `running`.
+    pub fn check_change(running: &Configuration, next: &Configuration, node_name: &str) -> Result<()> {
+        let find_gateway = |configuration: &Configuration| match configuration.plan.node_ids.get(node_name) {
+            // The tables of another controller are checked on the workstation, which has that controller.
+            Some(&node_id) if !configuration.has_placeholder => {
+                Self::find_in_configuration(configuration, configuration.get_node(node_id))
+            }
+            _ => Ok(None),
+        };
+        let Some(gateway) = find_gateway(next)? else { return Ok(()) };
+        gateway.file.check_groups(gateway.groups.iter().map(Arc::as_ref))?;
+        gateway.check_start()?;
+        // The file may already have been commissioned for `next` alone.
+        let Ok(Some(former)) = find_gateway(running) else { return Ok(()) };
+        for (name, &former_index) in &former.loop_indexes {
+            if let Some(&index) = gateway.loop_indexes.get(name).filter(|_| former.find_records(former_index).is_ok()) {
+                gateway.check_unrated_limits(&former, index)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails unless the loop has its records. It also fails if a `limit` exceeds that of `former`, and a record from version 0.5.0
+    /// lacks the rating that its equipment has.
+    fn check_unrated_limits(&self, former: &Self, loop_index: usize) -> Result<()> {
+        for (group, record) in self.groups.iter().zip(self.find_records(loop_index)?) {
+            for function in group.list_functions().filter(|function| function.is_absolute()) {
+                let mut former_functions = former.groups.iter().flat_map(|group| group.list_functions());
+                let get_magnitude = |function: &Function| (f64::from(function.limit) * function.base).abs();
+                let is_known = former_functions
+                    .any(|it| it.point == function.point && get_magnitude(it) >= get_magnitude(function));
+                ensure!(
+                    is_known || record.find_function(function)?.rating.is_some() || record.find_model(702).is_err(),
+                    "{}: limit of {} rises, and equipment.toml lacks the rating: run {COMMISSION_COMMAND}",
+                    record.loop_name,
+                    function.point
+                );
+            }
+        }
+        Ok(())
     }
 
     fn find_in_configuration(configuration: &Configuration, node: &NodeConfiguration) -> Result<Option<Self>> {

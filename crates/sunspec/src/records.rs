@@ -7,13 +7,13 @@ use crate::transport::READ_COUNT_MAX;
 use anyhow::{Context, Result, anyhow, ensure};
 use quorumloop_configuration::Configuration;
 use quorumloop_files::toml_file::{check_range, parse_toml, read_text};
-use quorumloop_node::write_atomically;
+use quorumloop_node::LockedFile;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::io::ErrorKind;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 pub const COMMISSION_COMMAND: &str = "`quorumloop check-sunspec --commission`";
 const FILE_NAME: &str = "equipment.toml";
@@ -41,12 +41,21 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// `model` is model 1.
+    /// `model` is model 1. A string ends at its first NUL, and firmware need not clear the bytes after that.
     pub fn decode_model(model: &[u16]) -> Self {
+        Self::decode_fields(model, |bytes| bytes.into_iter().take_while(|&byte| byte != 0).collect())
+    }
+
+    /// Returns the identity as version 0.5.0 has recorded it: with the bytes after each NUL.
+    pub fn decode_with_padding(model: &[u16]) -> Self {
+        Self::decode_fields(model, |bytes| bytes.into_iter().filter(|&byte| byte != 0).collect())
+    }
+
+    fn decode_fields(model: &[u16], select_text: fn(Vec<u8>) -> Vec<u8>) -> Self {
         let [manufacturer, product, firmware, serial_number] = IDENTITY_FIELDS.map(|field| {
             let registers =
                 model[field.start.into()..field.end.into()].iter().filter(|&&register| register != u16::MAX);
-            let bytes = Vec::from_iter(registers.flat_map(|register| register.to_be_bytes()).filter(|&byte| byte != 0));
+            let bytes = select_text(registers.flat_map(|register| register.to_be_bytes()).collect());
             bytes.trim_ascii().escape_ascii().to_string()
         });
         Self { manufacturer, product, firmware, serial_number }
@@ -84,6 +93,9 @@ pub struct FunctionRecord {
     pub has_revert_timer: bool,
     /// The measured change in model 701 for one unit of `point`, if there was any.
     pub gain: Option<f64>,
+    /// From model 702, in the unit of `point`, or 0 if that has none. `None` for a point in percent, and in the files of version
+    /// 0.5.0.
+    pub rating: Option<f64>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -108,6 +120,9 @@ pub struct EquipmentRecord {
     /// The user has confirmed that it is the right equipment, although `identity` does not show that.
     pub is_identity_unknown: bool,
     pub identity: Identity,
+    /// Only discovery sets it. See [`Identity::decode_with_padding`].
+    #[serde(skip)]
+    pub padded_identity: Option<Identity>,
     pub models: Vec<ModelRecord>,
     #[serde(default)]
     pub functions: Vec<FunctionRecord>,
@@ -129,6 +144,17 @@ impl EquipmentRecord {
         record.with_context(|| format!("{} has not been commissioned", function.point))
     }
 
+    /// Removes the proofs of the setpoints. The equipment still belongs to its loop.
+    pub fn discard_proofs(&mut self) {
+        self.functions.retain(|function| function.mode.is_none());
+    }
+
+    /// Returns whether [`Self::discard_proofs`] has made it unusable with any mapping of its setpoints.
+    fn is_disproven(&self) -> bool {
+        let has_setpoint = self.written_points.iter().any(|point| point.name.ends_with("SetEna"));
+        has_setpoint && self.functions.iter().all(|function| function.mode.is_none())
+    }
+
     /// Fails unless the nodes can use the equipment with the mapping of `group`.
     pub fn check_mapping(&self, group: &EquipmentGroup) -> Result<()> {
         check_range("read_count_max", self.read_count_max, READ_COUNT_MIN..=READ_COUNT_MAX)?;
@@ -146,6 +172,7 @@ impl EquipmentRecord {
         for function in group.list_functions() {
             let (record, point) = (self.find_function(function)?, function.point);
             function.check_scale_factor(record.scale_factor)?;
+            function.check_rating(record.rating)?;
             ensure!(function.is_limit() || record.has_revert_timer, "the revert timer of {point} has not been proven");
             ensure!(
                 record.gain.is_none_or(|gain| gain * function.base * function.measurement_sign > 0.0),
@@ -187,7 +214,17 @@ pub struct EquipmentFile {
 impl EquipmentFile {
     /// A missing file has no records.
     pub fn read_file(configuration: &Configuration) -> Result<Self> {
-        let mut file = Self { path: configuration.get_directory().join(FILE_NAME), records: BTreeMap::new() };
+        Self::read_path(&configuration.get_directory().join(FILE_NAME))
+    }
+
+    /// Keeps other commands from commissioning. Read the file afterwards.
+    pub fn lock_file(configuration: &Configuration) -> Result<LockedFile> {
+        let path = configuration.get_directory().join(FILE_NAME);
+        LockedFile::lock_path(&path).with_context(|| format!("cannot lock {} for commissioning", path.display()))
+    }
+
+    pub(crate) fn read_path(path: &Path) -> Result<Self> {
+        let mut file = Self { path: path.into(), records: BTreeMap::new() };
         let parse_text = |text: std::io::Result<String>| {
             let table: FileTable = parse_toml(&text?).map_err(anyhow::Error::msg)?;
             check_range("version", table.version, FILE_VERSION..=FILE_VERSION).map(|()| table.equipment)
@@ -200,10 +237,34 @@ impl EquipmentFile {
         Ok(file)
     }
 
-    pub fn write_file(&self) -> Result<()> {
+    /// `lock` is that of [`Self::lock_file`].
+    pub(crate) fn write_file(&self, lock: &LockedFile) -> Result<()> {
         let table = FileTable { version: FILE_VERSION, equipment: self.records.values().flatten().cloned().collect() };
         let text = FILE_HEADER.to_owned() + &toml::to_string(&table)?;
-        write_atomically(&self.path, text.as_bytes()).with_context(|| format!("cannot write {}", self.path.display()))
+        lock.replace_contents(text.as_bytes()).with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    /// Gives the identity of `found` to the records that have its padded identity.
+    pub(crate) fn remove_identity_padding(&mut self, found: &EquipmentRecord) {
+        for record in self.records.values_mut().flatten() {
+            if found.padded_identity.as_ref() == Some(&record.identity) {
+                record.identity = found.identity.clone();
+            }
+        }
+    }
+
+    /// Fails if one of `groups` contradicts what commissioning has proven for a loop at the same address. A loop without such a
+    /// proof passes, since commissioning may need its configuration first.
+    pub fn check_groups<'a>(&self, groups: impl IntoIterator<Item = &'a EquipmentGroup>) -> Result<()> {
+        for group in groups {
+            for (loop_index, endpoint) in group.endpoints.iter().enumerate() {
+                let mut records = self.records.get(&format_loop_name(group, loop_index)).into_iter().flatten();
+                if records.any(|record| record.endpoint == endpoint.to_string() && !record.is_disproven()) {
+                    self.find_record(group, loop_index)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns the record that permits the nodes to use the table's equipment for a loop.

@@ -4,25 +4,26 @@ use crate::channels::{ModelMapping, create_decoder};
 use crate::commissioning::discovery::discover_equipment;
 use crate::commissioning::identities::find_identity_errors;
 use crate::commissioning::load_test::{Client, list_clients, measure_polls};
+use crate::commissioning::trial::ControllerTrial;
 use crate::configuration::EquipmentGroup;
 use crate::connection::Connection;
 use crate::controls::{Controls, decode_local_control};
 use crate::function_writer::FunctionWriter;
 use crate::points::{POINTS, get_point};
 use crate::records::{COMMISSION_COMMAND, EquipmentFile, EquipmentRecord, format_loop_name};
-use crate::switch::find_open_contact;
 use anyhow::{Context, Result, ensure};
 use quorumloop_configuration::Configuration;
-use quorumloop_controller::{Program, StepContext};
+use quorumloop_controller::Program;
 use quorumloop_gateway::ChannelLimits;
-use quorumloop_wire::{LoopId, encode_floats};
+use quorumloop_wire::LoopId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// The simulated time for which the controller runs on the readings. The reference inverter's longest trip takes
 /// 300 s.
-const TRIAL_DURATION_NS: i64 = 310_000_000_000;
+const TRIAL_DURATION: Duration = Duration::from_secs(310);
 /// The equipment's own responses to the grid, each with the measurement that it changes.
 const GRID_MODELS: [(u16, &str); 4] = [(705, "Var"), (706, "W"), (711, "W"), (712, "Var")];
 
@@ -45,12 +46,14 @@ pub struct CheckedLoop {
     pub(crate) loop_index: usize,
     /// One for each of `groups`.
     pub(crate) records: Vec<EquipmentRecord>,
+    /// It has run on the readings of the check.
+    pub(crate) trial: ControllerTrial,
 }
 
 struct Checker<'a> {
     configuration: &'a Configuration,
     program: &'a Program,
-    file: &'a EquipmentFile,
+    file: &'a mut EquipmentFile,
     options: &'a CheckOptions,
     /// For each loop of the current sites, the text of each table and then that of the whole loop, with the loop's name.
     sections: Vec<(String, String)>,
@@ -124,53 +127,11 @@ async fn check_function(
             );
         }
     }
-    if function.is_absolute() && connection.record.find_model(702).is_ok() {
-        let names = if measurement.name == "W" { &["WMaxRtg"][..] } else { &["VarMaxInjRtg", "VarMaxAbsRtg"] };
-        let ratings = connection.read_model(702).await?;
-        let rating =
-            names.iter().filter_map(|name| get_point(702, name).decode_value(&ratings).ok()).fold(0.0, f64::max);
-        let (limit, limit_max) = (function.limit, (rating / function.base.abs()) as f32);
-        ensure!(
-            rating == 0.0 || limit <= limit_max,
-            "limit = {limit} exceeds the rating in model 702: write limit = {limit_max}"
-        );
-    }
+    function.check_rating(connection.record.find_function(function)?.rating)?;
     if measurement.name == "W" && get_point(704, "WRmp").decode_integer(&model).is_none_or(|rate| rate == 0) {
         text += "; warning: 704.WRmp sets no ramp rate, so the end of a silent clamp can be a step";
     }
     Ok(text)
-}
-
-/// A battery's fault state (99) stays.
-fn assume_closed_contact(model: &mut [u16]) {
-    if let Some((point, ..99)) = find_open_contact(model) {
-        point.store_integer(if point.model_id == 701 { 1 } else { 3 }, model);
-    }
-}
-
-/// Steps the controller on constant `readings`, without a command. It must report no critical condition.
-fn check_controller(program: &Program, loop_id: LoopId, period_ns: i64, mut readings: Vec<f32>) -> Result<String> {
-    let (description, mut state) = (program.get_description(), vec![0; program.get_state_size()]);
-    let (mut setpoints, mut frames) = (program.get_default_setpoints(), vec![Vec::new(); description.sources.len()]);
-    program.write_initial_state(loop_id, &mut state);
-    for period in 1..=TRIAL_DURATION_NS / period_ns + 1 {
-        for (reading, channel) in readings.iter_mut().zip(&description.channels) {
-            *reading = channel.feedback_setpoint.map_or(*reading, |index| setpoints[index]);
-        }
-        for (frame, source) in frames.iter_mut().zip(&description.sources) {
-            frame.clear();
-            source.channel_indexes.iter().for_each(|&index| encode_floats(&[readings[index]], frame));
-        }
-        let context =
-            StepContext { loop_id, period, previous_period: period - 1, period_ns, is_state_lost: period == 1 };
-        let frames: Vec<_> = frames.iter().map(Vec::as_slice).collect();
-        program.execute_step(&context, &frames, &mut state, &mut setpoints)?;
-    }
-    let conditions = program.get_conditions();
-    let critical = conditions.list_conditions(conditions.read_mask(&state)).filter(|condition| condition.is_critical);
-    let texts: Vec<_> = critical.map(ToString::to_string).collect();
-    ensure!(texts.is_empty(), "on these readings it reports {}", texts.join("; "));
-    Ok("accepts these readings".into())
 }
 
 impl Checker<'_> {
@@ -190,7 +151,7 @@ impl Checker<'_> {
         group: &EquipmentGroup,
         limits: &ChannelLimits,
         connection: &mut Connection,
-        readings: &mut [f32],
+        trial: &mut ControllerTrial,
     ) -> Result<()> {
         let description = self.program.get_description();
         let mut models = BTreeMap::new();
@@ -198,19 +159,11 @@ impl Checker<'_> {
             models.insert(model_id, connection.read_model(model_id).await);
         }
         let find_model = |model_id| models[&model_id].as_deref().map_err(|error| anyhow::anyhow!("{error:#}"));
-        // Only `arm` or `--close` connects the equipment, so a disconnection must not prevent commissioning.
-        let mut trial_models =
-            BTreeMap::from_iter(models.iter().filter_map(|(&id, model)| Some((id, model.as_ref().ok()?.clone()))));
-        trial_models
-            .values_mut()
-            .filter(|_| self.options.is_commissioning)
-            .for_each(|model| assume_closed_contact(model));
-        let find_trial_model = |model_id| trial_models.get(&model_id).map(Vec::as_slice).context("it is unreadable");
+        let readable_models = models.iter().filter_map(|(&id, model)| Some((id, model.as_ref().ok()?.clone())));
+        trial.store_readings(group, readable_models.collect(), self.options.is_commissioning);
         for mapping in &group.channels {
             let unit = &description.channels[mapping.channel_index].unit;
             let note = if mapping.list_model_ids().next().is_none() { " (constant)" } else { "" };
-            readings[mapping.channel_index] =
-                mapping.decode_value(create_decoder(find_trial_model)).unwrap_or(f32::NAN);
             let result = mapping.decode_value(create_decoder(find_model)).and_then(|value| {
                 limits.check_plausibility(mapping.channel_index, value).map(|()| format!("{value} {unit}{note}"))
             });
@@ -276,16 +229,11 @@ impl Checker<'_> {
         Ok("yes".into())
     }
 
-    /// `groups` are those of one site. Returns the records of the equipment that has responded.
-    async fn check_loop(
-        &mut self,
-        groups: &[Arc<EquipmentGroup>],
-        loop_index: usize,
-        period_ns: i64,
-    ) -> Result<Vec<EquipmentRecord>> {
+    /// `groups` are those of one site. The result has the records of the equipment that has responded.
+    async fn check_loop(&mut self, groups: &[Arc<EquipmentGroup>], loop_index: usize) -> Result<CheckedLoop> {
         let (site, description, name) =
             (&groups[0].site, self.program.get_description(), format_loop_name(&groups[0], loop_index));
-        let (mut readings, mut records) = (vec![f32::NAN; description.channels.len()], Vec::new());
+        let (mut trial, mut records) = (ControllerTrial::new(self.configuration, site.loops[loop_index]), Vec::new());
         let limits = ChannelLimits::new(self.configuration, site.loops[loop_index]);
         let has_setpoints = groups.iter().any(|group| !group.setpoints.is_empty());
         let has_switch = groups.iter().any(|group| group.list_switches().next().is_some());
@@ -300,6 +248,7 @@ impl Checker<'_> {
                 }
             };
             let record = EquipmentRecord::clone(&connection.record);
+            self.file.remove_identity_padding(&record);
             self.write_row(
                 "equipment",
                 Ok(format!("{}, up to {} registers per read", record.identity, record.read_count_max)),
@@ -307,7 +256,7 @@ impl Checker<'_> {
             if !self.options.is_commissioning {
                 self.write_row("commissioned", self.compare_record(group, loop_index, &record));
             }
-            self.check_mappings(group, &limits, &mut connection, &mut readings).await?;
+            self.check_mappings(group, &limits, &mut connection, &mut trial).await?;
             if self.options.lists_points {
                 self.list_points(&mut connection).await;
             }
@@ -324,11 +273,11 @@ impl Checker<'_> {
             let result = check_connection_count(&mut self.clients, clients).await;
             self.write_row("connections", result);
         }
-        self.sections.push((name, String::new()));
-        if readings.iter().any(|reading| !reading.is_nan()) {
-            self.write_row("controller", check_controller(self.program, site.loops[loop_index], period_ns, readings));
+        self.sections.push((name.clone(), String::new()));
+        if trial.has_readings() {
+            self.write_row("controller", trial.run_steps(TRIAL_DURATION).map(|()| "accepts these readings".into()));
         }
-        Ok(records)
+        Ok(CheckedLoop { name, groups: groups.into(), loop_index, records, trial })
     }
 }
 
@@ -338,7 +287,7 @@ pub fn check_equipment(
     groups: Vec<EquipmentGroup>,
     selected_loops: &BTreeSet<LoopId>,
     configuration: &Configuration,
-    file: &EquipmentFile,
+    file: &mut EquipmentFile,
     options: &CheckOptions,
     output: &mut dyn Write,
 ) -> Result<(usize, Vec<CheckedLoop>)> {
@@ -356,13 +305,7 @@ pub fn check_equipment(
         for groups in groups.chunk_by(|first, second| first.site.name == second.site.name) {
             for (loop_index, _) in groups[0].site.loops.iter().enumerate().filter(|(_, id)| selected_loops.contains(id))
             {
-                let records = checker.check_loop(groups, loop_index, cluster.settings.timing.period_ns).await?;
-                loops.push(CheckedLoop {
-                    name: format_loop_name(&groups[0], loop_index),
-                    groups: groups.into(),
-                    loop_index,
-                    records,
-                });
+                loops.push(checker.check_loop(groups, loop_index).await?);
             }
             remaining_groups = &remaining_groups[groups.len()..];
             let mut endpoints = remaining_groups.iter().flat_map(|group| &group.endpoints);
@@ -379,7 +322,7 @@ pub fn check_equipment(
         anyhow::Ok(())
     })?;
     let records = loops.iter_mut().flat_map(|checked| &mut checked.records).collect();
-    for (name, error) in find_identity_errors(records, file, options.accepts_unknown_identity) {
+    for (name, error) in find_identity_errors(records, checker.file, options.accepts_unknown_identity) {
         writeln!(output, "{name}: error: {error}")?;
         checker.failed_loops.push(name);
     }

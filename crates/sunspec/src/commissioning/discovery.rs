@@ -2,6 +2,7 @@
 
 use crate::configuration::EquipmentGroup;
 use crate::connection::{Connection, read_in_parts};
+use crate::function::Function;
 use crate::points::{Point, get_point};
 use crate::records::{
     COMMON_MODEL_ID, EquipmentRecord, FunctionRecord, Identity, ModelRecord, READ_COUNT_MIN, count_used_registers,
@@ -86,6 +87,17 @@ async fn find_read_count_max(transport: &mut Transport, model: ModelRecord) -> R
     reconnect_transport(transport).await.map(|()| accepted_count)
 }
 
+/// See [`FunctionRecord::rating`].
+async fn read_rating(connection: &mut Connection, function: &Function) -> Result<Option<f64>> {
+    let Some(measurement) = function.measurement.filter(|_| function.is_absolute()) else { return Ok(None) };
+    if connection.record.find_model(702).is_err() {
+        return Ok(Some(0.0));
+    }
+    let names = if measurement.name == "W" { &["WMaxRtg"][..] } else { &["VarMaxInjRtg", "VarMaxAbsRtg"] };
+    let model = connection.read_model(702).await?;
+    Ok(Some(names.iter().filter_map(|name| get_point(702, name).decode_value(&model).ok()).fold(0.0, f64::max)))
+}
+
 /// Returns a connection whose record is complete, but for what only a write can show.
 pub async fn discover_equipment(group: &EquipmentGroup, loop_index: usize) -> Result<Connection> {
     let mut transport = Transport::new(group.endpoints[loop_index].clone(), group.request_timeout);
@@ -125,8 +137,9 @@ pub async fn discover_equipment(group: &EquipmentGroup, loop_index: usize) -> Re
     }
     let longest_model = record.models.iter().max_by_key(|model| count_used_registers(model.id));
     record.read_count_max = find_read_count_max(&mut transport, *longest_model.expect("there is model 1")).await?;
-    record.identity =
-        Identity::decode_model(&read_in_parts(&mut transport, common_model, record.read_count_max).await?.concat());
+    let common_registers = read_in_parts(&mut transport, common_model, record.read_count_max).await?.concat();
+    record.identity = Identity::decode_model(&common_registers);
+    record.padded_identity = Some(Identity::decode_with_padding(&common_registers));
     record.zero_models = vec![703, 704, 705, 706, 711, 712, 715];
     record.zero_models.extend((record.identity == Identity::default()).then_some(COMMON_MODEL_ID));
     let mut connection = Connection::from_transport(transport, Arc::new(record.clone()));
@@ -154,6 +167,7 @@ pub async fn discover_equipment(group: &EquipmentGroup, loop_index: usize) -> Re
             mode: function.mode.map(|(_, integer)| integer as i64),
             has_revert_timer: function.is_limit() && is_implemented(function.revert_time),
             gain: None,
+            rating: read_rating(&mut connection, function).await?,
         });
     }
     connection.record = Arc::new(record);

@@ -1,5 +1,6 @@
 //! Proves by measurement that a loop's setpoints move the power, and that their revert timers end it.
 
+use crate::commissioning::monitor::{ProofMonitor, check_current_limit};
 use crate::configuration::EquipmentGroup;
 use crate::connection::Connection;
 use crate::controls::{CLOSING_STAGE, Controls, decode_local_control, get_stage_timeout};
@@ -8,6 +9,7 @@ use crate::function_writer::{FunctionWriter, compute_refresh_interval};
 use crate::points::{Setting, check_setting, get_point};
 use crate::records::EquipmentRecord;
 use crate::saturation::LAG_MAX;
+use crate::switch::{Switch, find_open_contact};
 use crate::transport::is_refusal;
 use anyhow::{Context, Result, bail, ensure};
 use std::sync::Arc;
@@ -29,7 +31,13 @@ pub struct ProofOptions {
     /// Functions that were enabled stay so. Otherwise a new piece of equipment would follow its predecessor's command.
     pub keeps_armed: bool,
     pub is_cancelled: Arc<AtomicBool>,
+    pub monitor: ProofMonitor,
 }
+
+/// The equipment has shown that it does not work as the gateway needs, whatever an earlier proof has found.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Disproof(String);
 
 struct Table {
     group: Arc<EquipmentGroup>,
@@ -54,12 +62,20 @@ struct Probe {
     write_lag: Option<Duration>,
 }
 
+impl Probe {
+    fn is_active_power(&self) -> bool {
+        self.function.point.name.starts_with('W')
+    }
+}
+
 struct Proof {
     tables: Vec<Table>,
     probes: Vec<Probe>,
     options: ProofOptions,
     /// Each with its table's index: what leaves the equipment as disarmed as it was found.
     final_writes: Vec<(usize, Setting)>,
+    /// The proof has ended, and nothing may interrupt the restoration of the equipment.
+    is_restoring: bool,
 }
 
 impl Proof {
@@ -71,7 +87,9 @@ impl Proof {
             let result = async {
                 for Table { group, connection, controls } in &mut self.tables {
                     connection.start_cycle().await?;
-                    for model_id in connection.record.list_status_models(group, true) {
+                    for model_id in
+                        &connection.record.list_status_models(group, true) | &group.list_polled_models(|_| true)
+                    {
                         controls.models.insert(model_id, connection.read_model(model_id).await?);
                     }
                 }
@@ -90,9 +108,38 @@ impl Proof {
         Ok(())
     }
 
+    /// Fails unless each battery permits the test power.
+    fn check_current_limits(&self) -> Result<()> {
+        let mut powers_w = Vec::new();
+        for Probe { table_index, function, step, .. } in self.probes.iter().filter(|probe| probe.is_active_power()) {
+            let value = f64::from(function.safe_value + step);
+            // Only the measurement shows the power of a setpoint in percent.
+            let magnitude_w = match function.is_absolute() {
+                true => value * function.base,
+                false => get_point(701, "W").decode_value(self.tables[*table_index].controls.find_model(701)?)?,
+            };
+            powers_w.push(magnitude_w.copysign(value));
+        }
+        let Some(power_w) = powers_w.into_iter().reduce(|first, second| first + second) else { return Ok(()) };
+        self.list_batteries().try_for_each(|model| check_current_limit(model, power_w))
+    }
+
+    fn list_batteries(&self) -> impl Iterator<Item = &[u16]> {
+        self.tables.iter().filter_map(|table| table.controls.find_model(802).ok())
+    }
+
+    /// Fails if the last reads show a limit or an alarm that control would obey.
+    fn check_protection(&mut self) -> Result<()> {
+        self.options.monitor.check_readings(self.tables.iter().map(|table| (&*table.group, &table.controls)))?;
+        self.check_current_limits()
+    }
+
     async fn run_cycle(&mut self) -> Result<()> {
-        ensure!(!self.options.is_cancelled.load(Relaxed), "interrupted");
+        ensure!(self.is_restoring || !self.options.is_cancelled.load(Relaxed), "interrupted");
         self.read_equipment().await?;
+        if !self.is_restoring {
+            self.check_protection()?;
+        }
         for table in &mut self.tables {
             // The nodes report a heartbeat that fails.
             _ = table.controls.write_heartbeats(&mut table.connection).await;
@@ -195,8 +242,8 @@ impl Proof {
         let refresh_interval =
             compute_refresh_interval(writers.filter_map(|writer| writer.revert_timeout_s).min().unwrap_or(timeout_s));
         // Some equipment does not report reactive power, whose timer then counts as that of the active power.
-        let has_active_power = self.probes.iter().any(|probe| probe.function.point.name.starts_with('W'));
-        let is_required = |probe: &Probe| !has_active_power || probe.function.point.name.starts_with('W');
+        let has_active_power = self.probes.iter().any(Probe::is_active_power);
+        let is_required = |probe: &Probe| !has_active_power || probe.is_active_power();
         let (started_at, mut refresh_at, mut rise_time) = (Instant::now(), Instant::now(), Duration::ZERO);
         loop {
             if refresh_at <= Instant::now() {
@@ -216,20 +263,21 @@ impl Proof {
                 };
                 ensure!(
                     !probe.function.is_absolute() || change.abs() < 2.0 * step.abs(),
-                    "{}: check the scale factors",
-                    describe_change()
+                    Disproof(format!("{}: check the scale factors", describe_change()))
                 );
                 if change.abs() >= probe.threshold {
                     ensure!(
                         change * f64::from(probe.step) * probe.function.measurement_sign > 0.0,
-                        "the power moves against the setpoint: {}; change `negate` in that setpoint's line",
-                        describe_change()
+                        Disproof(format!(
+                            "the power moves against the setpoint: {}; change `negate` in that setpoint's line",
+                            describe_change()
+                        ))
                     );
                     rise_time = if probe.change.replace(change).is_none() { started_at.elapsed() } else { rise_time };
                 } else if probe.change.is_some_and(|held| change.abs() < held.abs() / 2.0) {
-                    bail!(
+                    bail!(Disproof(format!(
                         "the power has ended while {point} was being written, so those writes do not restart its revert timer"
-                    );
+                    )));
                 }
                 ensure!(
                     probe.change.is_some() || !is_required(probe) || started_at.elapsed() < RESPONSE_TIMEOUT,
@@ -252,30 +300,61 @@ impl Proof {
             };
             ensure!(
                 has_reverted,
-                "the revert timer of {} does not end the power, so the gateway refuses it",
-                function.point
+                Disproof(format!(
+                    "the revert timer of {} does not end the power, so the gateway refuses it",
+                    function.point
+                ))
             );
         }
         Ok(())
     }
 
-    /// Chooses the test values, and notes what must be undone.
+    /// Chooses a direction that the battery permits, by preference towards a half charge.
+    fn choose_steps(&mut self) -> Result<()> {
+        let decode_charge = |model| get_point(802, "SoC").decode_value(model).ok();
+        let is_charge_low = self.list_batteries().filter_map(decode_charge).any(|percent| percent < 50.0);
+        let mut errors = Vec::new();
+        for direction in if is_charge_low { [-1.0, 1.0] } else { [1.0, -1.0] } {
+            for Probe { function, step, .. } in &mut self.probes {
+                let preferred = direction * TEST_SHARE * function.limit;
+                *step = if (function.safe_value + preferred).abs() > function.limit { -preferred } else { preferred };
+            }
+            match self.check_current_limits() {
+                Ok(()) => return Ok(()),
+                Err(error) => errors.push(error.to_string()),
+            }
+        }
+        errors.dedup();
+        bail!("{}", errors.join("; "))
+    }
+
+    /// Writes to each switch the position that it has, so that a trip is not the first write to show a refusal.
+    async fn prove_switches(&mut self) -> Result<()> {
+        for (table_index, Table { connection, controls, .. }) in self.tables.iter_mut().enumerate() {
+            // The proof itself closes and opens the others.
+            let is_untouched = |switch: &&Switch| !self.final_writes.contains(&(table_index, switch.opening));
+            for switch in controls.switches.iter().filter(is_untouched) {
+                let point = switch.point;
+                let setting = (point, point.decode_value(controls.find_model(point.model_id)?)? as i128);
+                let open_contact =
+                    controls.models.get(&switch.get_state_model_id()).and_then(|model| find_open_contact(model));
+                // The closing value is a command, which could connect the equipment.
+                if let Some((contact, state)) = open_contact.filter(|_| setting != switch.opening) {
+                    bail!(
+                        "{contact} is {state} although {point} is {}: connect the equipment, or open that switch",
+                        setting.1
+                    );
+                }
+                connection.write_arming_setting(setting).await.context("a trip could not be written")?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists the setpoints to test, and notes what must be undone.
     fn create_probes(&mut self) -> Result<()> {
-        let read_limit = |name| {
-            self.tables
-                .iter()
-                .find_map(|table| get_point(802, name).decode_value(table.controls.models.get(&802)?).ok())
-        };
-        let direction =
-            if read_limit("ADisChaMax").zip(read_limit("AChaMax")).is_some_and(|(first, second)| first < second) {
-                -1.0
-            } else {
-                1.0
-            };
         for (table_index, Table { controls, .. }) in self.tables.iter().enumerate() {
             for FunctionWriter { function, scale_factor, .. } in controls.list_setpoints() {
-                let step = direction * TEST_SHARE * function.limit;
-                let step = if (function.safe_value + step).abs() > function.limit { -step } else { step };
                 let (function, scale_factor) = (function.clone(), *scale_factor);
                 if !self.options.keeps_armed
                     || check_setting(controls.find_model(704)?, (function.enable_flag, ENABLED)).is_err()
@@ -287,7 +366,7 @@ impl Proof {
                     table_index,
                     function,
                     scale_factor,
-                    step,
+                    step: 0.0,
                     baseline: 0.0,
                     threshold: 0.0,
                     change: None,
@@ -328,7 +407,7 @@ impl Proof {
         let check_armed = |proof: &Self| {
             (0..CLOSING_STAGE)
                 .try_for_each(|stage| proof.check_stage(stage))
-                .context("the revert timer changes the function's settings")
+                .context(Disproof("the revert timer changes the function's settings".into()))
         };
         self.measure_baselines(expiry_time).await?;
         check_armed(self)?;
@@ -340,7 +419,7 @@ impl Proof {
 
     /// Leaves the safe values, and nothing enabled or closed that was not before.
     async fn restore_equipment(&mut self) -> Result<()> {
-        self.options.is_cancelled = Arc::default();
+        self.is_restoring = true;
         self.read_equipment().await?;
         let mut result = self.write_values(false).await;
         let check_idle = |proof: &Self| {
@@ -366,7 +445,8 @@ pub async fn prove_loop(
     options: ProofOptions,
     notes: &mut Vec<String>,
 ) -> Result<Vec<EquipmentRecord>> {
-    let mut proof = Proof { tables: Vec::new(), probes: Vec::new(), options, final_writes: Vec::new() };
+    let mut proof =
+        Proof { tables: Vec::new(), probes: Vec::new(), options, final_writes: Vec::new(), is_restoring: false };
     for (group, record) in groups.iter().zip(&records) {
         let (mut connection, controls) = (Connection::new(group, loop_index, record), Controls::new(group, record)?);
         connection.open_connection().await?;
@@ -374,6 +454,9 @@ pub async fn prove_loop(
     }
     proof.read_equipment().await?;
     proof.create_probes()?;
+    proof.choose_steps()?;
+    proof.check_protection()?;
+    proof.prove_switches().await?;
     let has_setpoints = groups.iter().any(|group| !group.setpoints.is_empty());
     for (table, record) in proof.tables.iter_mut().zip(&mut records) {
         for point in std::mem::take(&mut record.heartbeats).into_iter().filter(|_| has_setpoints) {
@@ -387,8 +470,10 @@ pub async fn prove_loop(
     if !proof.probes.is_empty() {
         let result = proof.prove_setpoints().await;
         if let Err(error) = proof.restore_equipment().await {
-            let cause = result.err().map(|cause| format!("{cause:#}; ")).unwrap_or_default();
-            bail!("{cause}THE TEST POWER MAY STILL FLOW: {error:#}");
+            let cause = result.as_ref().err().map(|cause| format!("{cause:#}; ")).unwrap_or_default();
+            let message = format!("{cause}THE TEST POWER MAY STILL FLOW: {error:#}");
+            ensure!(!result.is_err_and(|cause| cause.is::<Disproof>()), Disproof(message));
+            bail!(message);
         }
         result?;
     }

@@ -2,7 +2,10 @@
 
 use super::equipment::{CONNECT, DISCONNECT, Equipment, Fault, ILLEGAL_ADDRESS, RevertTimer, STANDARD_MODELS};
 use super::{Simulation, create_table};
+use crate::commissioning::proof::Disproof;
 use crate::test_support::create_groups;
+use std::time::Duration;
+use tokio::time::sleep;
 
 type Behavior = fn(&mut Equipment);
 
@@ -131,4 +134,81 @@ fn a_setpoint_in_percent_is_proven_without_a_rating() {
     assert_eq!(simulation.records[0].functions[0].gain, Some(25_000.0));
     simulation.run_for(5.0);
     assert!(simulation.get_equipment().get_power_kw() < 2400.0, "{}", simulation.describe_state());
+}
+
+#[test]
+fn the_proof_starts_only_within_the_current_limits_and_towards_a_half_charge() {
+    // The test power needs 93 A.
+    for (charge_limit_a, discharge_limit_a, charge_percent, expected_kw) in
+        [(0, 0, 50, 0.0), (90, 90, 50, 0.0), (100, 90, 90, -125.0), (2200, 100, 90, 125.0), (100, 2200, 10, -125.0)]
+    {
+        let mut simulation = create_simulation(&create_table(""), |equipment| {
+            equipment.set_integer("802.AChaMax", charge_limit_a);
+            equipment.set_integer("802.ADisChaMax", discharge_limit_a);
+            equipment.set_integer("802.SoC", charge_percent);
+        });
+        let result = simulation.commission_equipment(false);
+        assert_eq!(result.is_ok(), expected_kw != 0.0, "{result:?}");
+        assert_eq!(
+            simulation.take_powers_kw().into_iter().find(|&power_kw| power_kw != 0.0).unwrap_or(0.0),
+            expected_kw
+        );
+    }
+}
+
+#[test]
+fn an_alarm_or_a_limit_that_starts_during_the_proof_ends_its_power_and_disproves_nothing() {
+    let cases: [(Behavior, f64, &str); 5] = [
+        (|equipment| equipment.set_integer("802.Evt1", 2), 0.2, "alarm"),
+        (|equipment| equipment.set_integer("701.Alrm", 1 << 6), 0.2, "emergency stop"),
+        (|equipment| equipment.set_integer("802.ADisChaMax", 50), 0.2, "802.ADisChaMax is 50 A"),
+        (|equipment| equipment.set_integer("802.V", 60_000), 0.2, "implausible"),
+        (|equipment| equipment.is_heartbeat_frozen = true, 3.2, "802.Hb has not changed"),
+    ];
+    for (start_behavior, duration_max_s, expected) in cases {
+        let mut simulation = create_simulation(&create_table(""), |_| {});
+        let equipment = simulation.equipment.clone();
+        let power_task = simulation.runtime.spawn(async move {
+            while equipment.lock().get_power_kw() == 0.0 {
+                sleep(Duration::from_millis(10)).await;
+            }
+            start_behavior(&mut equipment.lock());
+            sleep(Duration::from_secs_f64(duration_max_s)).await;
+            equipment.lock().get_power_kw()
+        });
+        let error = simulation.commission_equipment(false).unwrap_err();
+        assert!(format!("{error:#}").contains(expected) && !error.is::<Disproof>(), "{error:#}");
+        assert_eq!(simulation.runtime.block_on(power_task).unwrap(), 0.0, "{expected}");
+    }
+}
+
+#[test]
+fn a_switch_that_takes_no_write_is_refused() {
+    let mut simulation = create_simulation(&create_table(""), |equipment| {
+        equipment.faults.insert(802, Fault::WriteException(ILLEGAL_ADDRESS));
+    });
+    assert_refusal(&mut simulation, "a trip could not be written: cannot write 802.SetOp");
+}
+
+#[test]
+fn the_proof_does_not_start_an_inverter_that_was_stopped_at_the_panel() {
+    let table = create_table("").replace("\"802.SetOp\"", "\"715.OpCtl\"").replace("3 = 2 }", "3 = 0 }");
+    let mut simulation = create_simulation(&table, |equipment| equipment.set_integer("701.ConnSt", 0));
+    assert_refusal(&mut simulation, "701.ConnSt is 0 although 715.OpCtl is 1");
+    assert_eq!(simulation.get_equipment().writes, []);
+}
+
+#[test]
+fn only_equipment_that_behaves_wrongly_disproves_its_record() {
+    let cases: [(Behavior, bool); 5] = [
+        (|equipment| equipment.gain = -1.0, true),
+        (|equipment| equipment.revert_timer = RevertTimer::Ineffective, true),
+        (|equipment| equipment.revert_timer = RevertTimer::Disabling, true),
+        (|equipment| equipment.set_integer("715.LocRemCtl", 1), false),
+        (|equipment| equipment.set_integer("802.SetOp", DISCONNECT), false),
+    ];
+    for (configure, expected) in cases {
+        let error = create_simulation(&create_table(""), configure).commission_equipment(false).unwrap_err();
+        assert_eq!(error.is::<Disproof>(), expected, "{error:#}");
+    }
 }

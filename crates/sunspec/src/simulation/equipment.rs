@@ -34,8 +34,8 @@ const READ_FUNCTION: u8 = 3;
 const SINGLE_WRITE_FUNCTION: u8 = 6;
 /// A write may carry a setpoint of this age, since a test may delay the request.
 const SETPOINT_AGE_MAX: Duration = Duration::from_secs(1);
-/// Of the last register of `1.SN`, in its model.
-const SERIAL_NUMBER_OFFSET: usize = 65;
+/// Of the first register of `1.SN`, in its model.
+const SERIAL_NUMBER_OFFSET: usize = 50;
 pub const SERIAL_NUMBER: u16 = 0x3031;
 const FUNCTION_PREFIXES: [&str; 3] = ["704.WSet", "704.VarSet", "704.WMaxLimPct"];
 const RESPONSE_TIME: Duration = Duration::from_millis(1);
@@ -314,6 +314,11 @@ impl Equipment {
     /// Other equipment takes its place at the address.
     pub fn set_serial_number(&mut self, serial_number: u16) {
         self.registers[self.model_ranges[&1].start + SERIAL_NUMBER_OFFSET] = serial_number;
+    }
+
+    /// Writes a register of `1.SN` behind its NUL.
+    pub fn set_serial_padding(&mut self, padding: u16) {
+        self.registers[self.model_ranges[&1].start + SERIAL_NUMBER_OFFSET + 2] = padding;
     }
 
     /// Lists the last model `count` times.

@@ -9,11 +9,14 @@ mod faults;
 mod interruptions;
 mod parameters;
 mod ramps;
+mod records;
 mod stops;
 
 use crate::actuator::GatewayActuator;
 use crate::commissioning::discovery::discover_equipment;
+use crate::commissioning::monitor::ProofMonitor;
 use crate::commissioning::proof::{ProofOptions, prove_loop};
+use crate::commissioning::trial::ControllerTrial;
 use crate::configuration::EquipmentGroup;
 use crate::connection::Connection;
 use crate::loop_state::{Arming, LoopState};
@@ -29,7 +32,7 @@ use parking_lot::{Mutex, MutexGuard};
 use quorumloop_configuration::Configuration;
 use quorumloop_controller::StepContext;
 use quorumloop_engine::{ActuatorDevice, SensorDevice};
-use quorumloop_gateway::LimitSource;
+use quorumloop_gateway::{ChannelLimits, LimitSource};
 use quorumloop_wire::{Period, encode_floats};
 use std::sync::Arc;
 use std::time::Duration;
@@ -159,7 +162,6 @@ impl Simulation {
     /// Returns the warnings.
     fn commission_equipment(&mut self, closes_switches: bool) -> Result<Vec<String>> {
         let (mut records, mut notes) = (Vec::new(), Vec::new());
-        let options = ProofOptions { closes_switches, keeps_armed: true, is_cancelled: Arc::default() };
         self.get_equipment().is_arming = true;
         self.get_equipment().agreed_setpoints.clear();
         let started_at = self.runtime.block_on(async { tokio::time::Instant::now() });
@@ -167,6 +169,10 @@ impl Simulation {
             for group in &self.groups {
                 records.push(EquipmentRecord::clone(&discover_equipment(group, 0).await?.record));
             }
+            let (trial, limits) =
+                (ControllerTrial::new(&self.configuration, 0), ChannelLimits::new(&self.configuration, 0));
+            let monitor = ProofMonitor::new(trial, limits, &self.groups, &records);
+            let options = ProofOptions { closes_switches, keeps_armed: true, is_cancelled: Arc::default(), monitor };
             prove_loop(&self.groups, 0, records, options, &mut notes).await
         });
         self.period +=
