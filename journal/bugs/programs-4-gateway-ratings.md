@@ -1,0 +1,13 @@
+# The gateways ignored the ratings, so a 6 MW site cycled
+
+**Found by.** An independent test of cd37a280.
+
+**How it showed.** Each response above 5,000 kW was discarded, and `check-sunspec` failed at 6,350 V.
+
+**Cause.** Plausible ranges and age limits came from the controller's defaults.
+
+**Fix.** Both gateways and `check-sunspec` use `ChannelLimits`, from the loop's parameters. `LimitSource` follows `apply` without a restart.
+
+**Test.** `simulation/parameters.rs`.
+
+**Cost.** A lock per Modbus response, outside the engine's workers.
