@@ -6,7 +6,7 @@
 
 **Cause.** Plausible ranges and age limits came from the controller's defaults.
 
-**Fix.** Both gateways and `check-sunspec` use `ChannelLimits`, from the loop's parameters. `LimitSource` follows `apply` without a restart.
+**Fix.** Both gateways and `check-sunspec` use `ChannelLimits`, from the loop's parameters. `LimitSource` follows `apply` without a restart. Device nodes do not learn of a `set`, so the SunSpec filter also passes a reading within 10% of the last plausible one, for the controller to judge.
 
 **Test.** `simulation/parameters.rs`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The gateway's interruption of the feedback was a constant, computed from the defaults.
 
-**Fix.** `ChannelLimits::feedback_timeout` comes from the loop's parameters, and follows `apply`.
+**Fix.** `ChannelLimits::feedback_timeout` comes from the loop's parameters, and follows `apply`. Device nodes do not learn of a `set`, so a step at the end of an interruption is also treated like a clamp, and becomes a ramp.
 
 **Test.** `the_power_ramps_after_an_interruption_with_any_timeouts_of_the_controller`.
 

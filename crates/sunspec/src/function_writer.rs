@@ -304,6 +304,16 @@ impl FunctionWriter {
         self.accepted.map_or(self.safe_value, |(integer, _)| self.function.decode_setpoint(integer, self.scale_factor))
     }
 
+    /// Treats a step to `setpoint` like a clamp, so that it becomes a ramp. After an interruption the controller makes one if `set`
+    /// has raised its timeouts above those of the file. A ramp gains less than `limit` per second within `duration`.
+    pub fn limit_step(&mut self, setpoint: f32, duration: Duration) {
+        let (setpoint, accepted) = (self.function.clamp_setpoint(setpoint), self.get_accepted_value());
+        let step_max = self.function.get_tolerance() + self.function.limit * duration.as_secs_f32();
+        if setpoint.abs() - accepted.abs() > step_max {
+            self.limiter.add_saturation(accepted, setpoint.signum());
+        }
+    }
+
     /// Fails if the revert timer may have ended the power, or does not run.
     fn check_timer(&mut self, model: &[u16]) -> Result<()> {
         let has_power = (self.get_accepted_value() - self.safe_value).abs() > self.function.get_tolerance();

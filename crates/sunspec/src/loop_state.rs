@@ -25,6 +25,8 @@ pub const RESPONSE_DELAY_MIN: Duration = Duration::from_millis(250);
 const FEEDBACK_TIMEOUT_MIN: Duration = Duration::from_millis(1100);
 /// An interruption lasts this time and [`INTERRUPTION_PERIODS`] beyond the controller's timeout.
 const INTERRUPTION_MARGIN: Duration = Duration::from_millis(50);
+/// A controller answers the return of its feedback within this time and [`INTERRUPTION_PERIODS`].
+const RESUMPTION_DURATION_MIN: Duration = Duration::from_millis(300);
 /// The sensor node repeats the last feedback for 4 periods, and a controller accepts a reading for 2 more. Each end of
 /// the interruption can cost another.
 const INTERRUPTION_PERIODS: u32 = 8;
@@ -112,6 +114,8 @@ pub struct LoopState {
     /// a completed `arm` ends it.
     pub latch: Option<String>,
     is_following: bool,
+    /// The last update at which the loop was not following.
+    held_at: Instant,
     /// The equipment has the agreed setpoints, because it follows them or because they are safe.
     is_confirmed: bool,
     /// Ends the feedback when a cycle is overdue, even while a request waits for its timeout.
@@ -147,6 +151,7 @@ impl LoopState {
             arming: Arming::Finished(Err("the actuator node has restarted".into())),
             latch: None,
             is_following: false,
+            held_at: Instant::now(),
             is_confirmed: false,
             feedback_deadline,
             interrupted_at: Instant::now(),
@@ -301,6 +306,13 @@ impl LoopState {
         }
     }
 
+    /// Returns the period while a controller with feedback may be answering the end of an interruption.
+    pub fn find_resumption_period(&self) -> Option<Duration> {
+        let has_feedback = !self.limit_source.get_limits().feedback_timeout.is_zero();
+        let is_recent = self.held_at.elapsed() <= RESUMPTION_DURATION_MIN + INTERRUPTION_PERIODS * self.period;
+        (has_feedback && is_recent).then_some(self.period)
+    }
+
     /// Holds the safe values at once, for at least one interruption.
     pub fn stop_following(&mut self) {
         if std::mem::take(&mut self.is_following) {
@@ -341,6 +353,9 @@ impl LoopState {
         let is_ready =
             self.tables.iter().all(|table| table.is_success) && now - self.interrupted_at >= interruption_min;
         let is_armed = self.latch.is_none() && self.tables.iter().all(|table| table.is_armed);
+        if !self.is_following {
+            self.held_at = now;
+        }
         self.is_following =
             is_working && is_armed && (state == State::Following || state == State::Holding && is_ready);
         let may_confirm = is_working && (is_ready || self.is_confirmed);

@@ -17,6 +17,9 @@ const IMPLAUSIBLE_TIMEOUT: Duration = Duration::from_secs(1);
 const GRID_VOLTAGES: [&str; 5] = ["LLV", "LNV", "VL1", "VL2", "VL3"];
 /// At this share of its peak or less, a voltage explains why the equipment measures no frequency.
 const DEAD_GRID_RATIO: f64 = 0.5;
+/// A reading within this share of the last plausible one is no sign of a corrupt response. The controller judges it, since `set`
+/// may have widened its range beyond that of the file.
+const CONTINUITY_SHARE: f32 = 0.1;
 
 /// Adds up the time between successive implausible responses. The time of failed reads does not count.
 #[derive(Clone, Default)]
@@ -35,6 +38,8 @@ pub struct ResponseFilter {
     limit_source: LimitSource,
     /// One per channel of `group`, whichever node supplies it.
     channel_durations: Vec<ImplausibleDuration>,
+    /// Likewise: the last reading that was plausible or continuous, or NaN.
+    plausible_values: Vec<f32>,
     battery_state_duration: ImplausibleDuration,
     /// By model id, unless its last read failed.
     received_at: BTreeMap<u16, Instant>,
@@ -61,6 +66,7 @@ impl ResponseFilter {
     pub fn new(group: Arc<EquipmentGroup>, limit_source: LimitSource) -> Self {
         Self {
             channel_durations: vec![ImplausibleDuration::default(); group.channels.len()],
+            plausible_values: vec![f32::NAN; group.channels.len()],
             group,
             limit_source,
             battery_state_duration: ImplausibleDuration::default(),
@@ -83,7 +89,8 @@ impl ResponseFilter {
                 .any(|(voltage, peak)| voltage.is_some_and(|voltage| voltage <= DEAD_GRID_RATIO * peak));
         let (mut is_plausible, mut is_grid_dead) = (true, false);
         let limits = self.limit_source.get_limits();
-        for (mapping, duration) in self.group.channels.iter().zip(&mut self.channel_durations) {
+        let histories = self.channel_durations.iter_mut().zip(&mut self.plausible_values);
+        for (mapping, (duration, plausible_value)) in self.group.channels.iter().zip(histories) {
             if mapping.list_model_ids().any(|id| id != model_id) {
                 continue;
             }
@@ -91,6 +98,11 @@ impl ResponseFilter {
             let plausibility = limits
                 .check_plausibility(mapping.channel_index, value)
                 .with_context(|| format!("channel {}", mapping.name));
+            let is_continuous = (value - *plausible_value).abs() <= CONTINUITY_SHARE * plausible_value.abs();
+            let plausibility = if is_continuous { Ok(()) } else { plausibility };
+            if plausibility.is_ok() {
+                *plausible_value = value;
+            }
             is_plausible &= plausibility.is_ok();
             let plausibility = duration.filter_error(plausibility, elapsed);
             if has_voltage_collapsed && mapping.list_points().any(|point| point.name == "Hz") {

@@ -97,6 +97,13 @@ impl SaturationLimiter {
         self.saturation = Some(Saturation::new(value, sign));
     }
 
+    /// As [`Self::record_saturation`], unless one limits the writes already.
+    pub fn add_saturation(&mut self, value: f32, sign: f32) {
+        if self.saturation.as_ref().is_none_or(|saturation| saturation.inactive_timer.has_lasted(Duration::ZERO)) {
+            self.record_saturation(value, sign);
+        }
+    }
+
     /// Call it in each cycle that does not follow the setpoint.
     pub fn suspend_saturation(&mut self) {
         self.saturation.iter_mut().for_each(|saturation| _ = saturation.inactive_timer.update_condition(true));

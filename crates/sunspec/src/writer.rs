@@ -237,7 +237,12 @@ impl Writer {
             let (state, setpoint) = {
                 let mut state = self.state.lock();
                 writer.set_safe_value(state.compute_safe_value(&writer.function));
-                (state.read_state(), state.read_setpoints().values[writer.function.setpoint_index])
+                let (current, setpoint) =
+                    (state.read_state(), state.read_setpoints().values[writer.function.setpoint_index]);
+                if let Some(period) = state.find_resumption_period().filter(|_| current == State::Following) {
+                    writer.limit_step(setpoint, period + self.interval);
+                }
+                (current, setpoint)
             };
             let write = async {
                 match state {

@@ -108,6 +108,8 @@ impl Drop for NodeTask {
 
 struct Simulation {
     configuration: Configuration,
+    /// Those of the file, which a `set` does not change.
+    limit_source: LimitSource,
     groups: Vec<Arc<EquipmentGroup>>,
     equipment: Arc<Mutex<Equipment>>,
     /// One for each of `groups`, once the equipment is commissioned.
@@ -145,6 +147,7 @@ impl Simulation {
         configuration.cluster.program.write_initial_state(0, &mut state);
         Self {
             feedback: Some(configuration.cluster.program.get_default_setpoints()),
+            limit_source: LimitSource::new(&configuration, 0),
             configuration,
             groups: groups.into_iter().map(Arc::new).collect(),
             equipment: runtime.block_on(async { Equipment::start_server(models) }),
@@ -232,7 +235,7 @@ impl Simulation {
     fn restart_nodes(&mut self) {
         let (_guard, program) = (self.runtime.enter(), &self.configuration.cluster.program);
         let channel_indexes = (0..program.get_description().channels.len()).collect();
-        let limit_source = LimitSource::new(&self.configuration, 0);
+        let limit_source = self.limit_source.clone();
         let mut sensor = GatewaySensor::new(self.period_duration);
         let (mut state, actuator) =
             LoopState::new("site0/0".into(), &self.groups, program, self.period_duration, limit_source.clone());

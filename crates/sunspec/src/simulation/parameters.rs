@@ -1,8 +1,8 @@
 //! The gateway follows parameters other than the defaults.
 
 use super::equipment::{BUSY, Fault, STANDARD_MODELS};
-use super::ramps::RAMP_STEP_MAX_KW;
-use super::{POWER_KW, RUN, Simulation, create_table};
+use super::ramps::{CLAMP_STEP_MAX_KW, RAMP_STEP_MAX_KW};
+use super::{RUN, Simulation, create_table};
 use crate::test_support::create_groups;
 use quorumloop_gateway::LimitSource;
 use quorumloop_inverter::site::channel::PHASE_VOLTAGES;
@@ -13,34 +13,54 @@ pub fn format_parameters(lines: &str) -> String {
     format!("\n[site.parameters]\n{lines}\n")
 }
 
+/// If `is_set`, only the controller has the `parameters`, as after the command `set`.
+fn create_simulation(table: &str, parameters: &str, is_set: bool) -> Simulation {
+    let mut simulation = Simulation::new(&(table.to_owned() + &format_parameters(parameters)), &STANDARD_MODELS);
+    if is_set {
+        simulation.limit_source = LimitSource::new(&create_groups("").0, 0);
+    }
+    simulation
+}
+
 #[test]
 fn the_power_ramps_after_an_interruption_with_any_timeouts_of_the_controller() {
     for parameters in
         ["reading_age_max_ms = 1000", "resume_timeout_s = 5", "reading_age_max_ms = 2500\nresume_timeout_s = 3"]
     {
-        let mut simulation = Simulation::start_at_power(&(create_table("") + &format_parameters(parameters)));
-        simulation.get_equipment().faults.insert(704, Fault::WriteException(BUSY));
-        simulation.run_for(2.3);
-        simulation.get_equipment().faults.clear();
-        simulation.wait_for_power(0.0);
-        simulation.wait_for_power(POWER_KW);
-        assert!(simulation.take_step_max_kw() <= RAMP_STEP_MAX_KW, "{parameters}");
+        for (is_set, step_max_kw) in [(false, RAMP_STEP_MAX_KW), (true, CLAMP_STEP_MAX_KW)] {
+            let mut simulation = create_simulation(&create_table(""), parameters, is_set);
+            simulation.start_site();
+            simulation.dispatch_power(2000.0, RUN);
+            simulation.wait_for_power(2000.0);
+            simulation.get_equipment().faults.insert(704, Fault::WriteException(BUSY));
+            simulation.run_for(2.1);
+            simulation.get_equipment().faults.clear();
+            simulation.wait_for_power(0.0);
+            simulation.wait_until(20.0, |equipment| equipment.get_power_kw() > 0.0);
+            simulation.run_for(4.0);
+            assert!(simulation.get_equipment().get_power_kw() < 1200.0, "{parameters}, is_set = {is_set}");
+            simulation.wait_for_power(2000.0);
+            assert!(simulation.take_step_max_kw() <= step_max_kw, "{parameters}, is_set = {is_set}");
+        }
     }
 }
 
 #[test]
 fn a_power_above_the_plausible_range_of_the_default_rating_is_steady() {
-    let table = create_table("").replace("limit = 2500", "limit = 6000") + &format_parameters("rated_power_kw = 6000");
-    let mut simulation = Simulation::new(&table, &STANDARD_MODELS);
-    for (name, integer) in [("701.W_SF", 3), ("802.AChaMax", 5400), ("802.ADisChaMax", 5400)] {
-        simulation.get_equipment().set_integer(name, integer);
+    for is_set in [false, true] {
+        let table = create_table("").replace("limit = 2500", "limit = 6000");
+        let mut simulation = create_simulation(&table, "rated_power_kw = 6000", is_set);
+        for (name, integer) in [("701.W_SF", 3), ("802.AChaMax", 5400), ("802.ADisChaMax", 5400)] {
+            simulation.get_equipment().set_integer(name, integer);
+        }
+        simulation.start_site();
+        simulation.dispatch_power(5800.0, RUN);
+        simulation.wait_for_power(5800.0);
+        simulation.take_powers_kw();
+        simulation.run_for(10.0);
+        let is_steady = simulation.take_powers_kw().iter().all(|&power_kw| power_kw > 5700.0);
+        assert!(is_steady, "is_set = {is_set}: {}", simulation.describe_state());
     }
-    simulation.start_site();
-    simulation.dispatch_power(5800.0, RUN);
-    simulation.wait_for_power(5800.0);
-    simulation.take_powers_kw();
-    simulation.run_for(10.0);
-    assert!(simulation.take_powers_kw().iter().all(|&power_kw| power_kw > 5700.0), "{}", simulation.describe_state());
 }
 
 #[test]
