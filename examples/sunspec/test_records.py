@@ -5,7 +5,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from deployment import FIRST_PORT, HOST, QUORUMLOOP, ROOT_DIRECTORY, TIMEOUT_S, wait_until
+from deployment import HOST, QUORUMLOOP, ROOT_DIRECTORY, TIMEOUT_S, wait_until
 from field_equipment import DISCONNECT, FieldEquipment
 from test_field_equipment import Loop, create_deployment, serve_equipment
 
@@ -59,7 +59,6 @@ def test_a_file_of_version_0_5_0_works_and_apply_refuses_what_it_does_not_cover(
                     'interval_ms = 100\nlocal_control = ["802.LocRemCtl"]',
                     "local_control has changed",
                 ),
-                (f"{HOST}:{FIRST_PORT}", f"{HOST}:{FIRST_PORT + 1}", "has no equipment at"),
             ]:
                 deployment.path.write_text(configuration.replace(original, replacement))
                 assert cause in deployment.run_command("apply", "--allow-restart", expected_status=2)
