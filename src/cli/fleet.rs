@@ -63,6 +63,17 @@ pub struct Retry {
     until: Time,
 }
 
+impl Retry {
+    pub fn has_expired(self) -> bool {
+        read_system_clock().now >= self.until
+    }
+
+    /// Returns the times for a single attempt, which is still ordered by the time of issue.
+    pub fn without_waiting(self) -> Self {
+        Self { until: self.issued_at, ..self }
+    }
+}
+
 impl RequestArguments {
     pub fn resolve_retry(&self) -> Result<Option<Retry>> {
         let until = self.retry_until.as_ref().map(|time| self.resolve_future_time(time, None)).transpose();

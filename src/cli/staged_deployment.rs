@@ -9,10 +9,11 @@ use parking_lot::Mutex;
 use quorumloop_client::dispatch::{DispatchReport, Outcome};
 use quorumloop_client::fleet::{
     FaultMonitor, FleetResults, Member, MemberState, MemberStatus, Recipient, SiteOutcome, SiteResult, StageSize,
-    fetch_member_status, list_deployed_failures,
+    count_stage_sites, fetch_member_status, list_deployed_failures,
 };
 use quorumloop_client::programs::{ProgramChange, SwitchPlan, change_programs};
-use quorumloop_controller::{ArtifactHash, Registry};
+use quorumloop_controller::{ArtifactHash, ProgramArtifact, Registry};
+use quorumloop_wire::LoopId;
 use serde_json::json;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +23,8 @@ use std::time::{Duration, Instant};
 
 /// A status is up to a second old.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// Between two attempts to reach the late sites.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The sites that have not confirmed a rollback get it again, up to this many times in all.
 const ROLLBACK_ATTEMPT_COUNT: usize = 3;
 
@@ -41,11 +44,15 @@ struct StagedDeployment<'a> {
     change: &'a ProgramChange,
     file_hash: ArtifactHash,
     members: &'a [Member],
+    sizes: &'a [StageSize],
+    retry: Option<Retry>,
     observation_duration: Duration,
     /// By site, as are the following.
     results: BTreeMap<String, SiteResult>,
-    /// The programs to which this run may have switched loops.
-    sent_programs: Mutex<BTreeMap<String, BTreeSet<ArtifactHash>>>,
+    /// The programs to which this run may have switched loops. A site that has needed no switch has an empty entry.
+    sent_programs: Mutex<BTreeMap<String, BTreeMap<LoopId, ProgramArtifact>>>,
+    /// The sites that have answered without a new fault at the end of an observation.
+    passed_names: BTreeSet<String>,
     monitor: Mutex<FaultMonitor>,
     stage_count: usize,
 }
@@ -65,9 +72,8 @@ impl StagedDeployment<'_> {
         self.monitor.lock().add_baseline(&status, self.file_hash);
         let mut plan = SwitchPlan::new(configuration, loops, self.change)?;
         plan.upload_artifacts(key, |_| ())?;
-        for (_, artifact) in plan.list_switches() {
-            self.sent_programs.lock().entry(member.name.clone()).or_default().insert(artifact.compute_hash());
-        }
+        let switches = plan.list_switches().map(|(loop_id, artifact)| (loop_id, artifact.clone()));
+        self.sent_programs.lock().entry(member.name.clone()).or_default().extend(switches);
         Ok(plan.send_commands(key, issued_at)?.dispatch)
     }
 
@@ -86,12 +92,35 @@ impl StagedDeployment<'_> {
         self.select_members(|_, result| result.is_some_and(|it| it.outcome == SiteOutcome::Confirmed))
     }
 
+    fn can_retry(&self) -> bool {
+        self.retry.is_some_and(|retry| !retry.has_expired())
+    }
+
     /// Returns the first new fault of a site that has the controller, if one of `stage` has got it.
-    fn observe_sites(&self, stage: &[Member]) -> Result<(), String> {
-        let (mut members, deadline) = (self.list_confirmed_members(), Instant::now() + self.observation_duration);
+    fn observe_sites(&mut self, stage: &[Member]) -> Result<(), String> {
         if stage.iter().all(|member| self.results[&member.name].outcome != SiteOutcome::Confirmed) {
             return Ok(());
         }
+        let (members, deadline) = (self.list_confirmed_members(), Instant::now() + self.observation_duration);
+        self.poll_sites(members.clone(), deadline)?;
+        loop {
+            let answering_members = members.iter().filter(|it| self.monitor.lock().has_answered(&it.name));
+            self.passed_names.extend(Vec::from_iter(answering_members.map(|it| it.name.clone())));
+            let silent_members =
+                Vec::from_iter(members.iter().filter(|it| !self.passed_names.contains(&it.name)).cloned());
+            // The next site replaces one that has lost its link. Without this bound, all could get the controller unobserved.
+            if silent_members.len() <= self.passed_names.len().max(1) {
+                return Ok(());
+            }
+            if !self.can_retry() {
+                return Err(format!("{} sites do not answer since their switch", silent_members.len()));
+            }
+            self.poll_sites(silent_members, deadline)?;
+        }
+    }
+
+    /// Reads the statuses at least once and until `deadline`, and that of a suspected site until its fault is settled.
+    fn poll_sites(&self, mut members: Vec<Member>, deadline: Instant) -> Result<(), String> {
         while !members.is_empty() {
             std::thread::sleep(POLL_INTERVAL);
             for status in fetch_statuses(&members, self.registry) {
@@ -102,48 +131,90 @@ impl StagedDeployment<'_> {
         Ok(())
     }
 
-    /// Returns why a stage has failed. `queue` has the sites that answer. The others follow last, and their refusals fail nothing.
-    fn run_stages(&mut self, mut queue: &[Member], sizes: &[StageSize], retry: Option<Retry>) -> Result<(), String> {
-        let site_count = queue.len();
-        for expected_count in sizes.iter().map(|size| size.count_sites(site_count)).chain([site_count]) {
-            // A site that has become unreachable is replaced by the next one.
-            loop {
-                let count = expected_count.saturating_sub(self.list_confirmed_members().len()).min(queue.len());
-                let Some(stage) = queue.split_off(..count).filter(|stage| !stage.is_empty()) else { break };
-                self.send_stage(stage, None);
-                let mut results = stage.iter().map(|member| &self.results[&member.name]).filter(|it| !is_unreached(it));
-                results.try_for_each(|it| {
-                    it.cause.as_ref().map_or(Ok(()), |cause| Err(format!("{}: {cause}", it.name)))
-                })?;
-                self.observe_sites(stage)?;
+    /// Sends to the sites of `queue`, which have just answered, and returns why a stage has failed. The refusal of a late site, which
+    /// did not answer at first, fails nothing.
+    fn run_stages(&mut self, mut queue: &[Member], is_late: bool) -> Result<(), String> {
+        // A late site must not take this command over a later one. Waiting for it would leave the others of its stage unobserved.
+        let retry = self.retry.filter(|_| is_late).map(Retry::without_waiting);
+        while !queue.is_empty() {
+            let count = count_stage_sites(self.sizes, self.members.len(), self.passed_names.len());
+            let stage = queue.split_off(..count.min(queue.len())).expect("the count is within the queue");
+            self.send_stage(stage, retry);
+            let results = stage.iter().map(|member| &self.results[&member.name]);
+            // A late site that may have the controller needs the observation that only a confirmed one gets.
+            let is_failure = |it: &&SiteResult| !is_unreached(it) && (!is_late || self.may_have_switched(it));
+            let mut failures = results.filter(is_failure).filter_map(|it| Some((&it.name, it.cause.as_ref()?)));
+            if let Some((name, cause)) = failures.next() {
+                return Err(format!("{name}: {cause}"));
             }
+            self.observe_sites(stage)?;
         }
-        let late_members = self.select_members(|_, result| result.is_none_or(is_unreached));
-        if late_members.is_empty() {
-            return Ok(());
-        }
-        self.send_stage(&late_members, retry);
-        self.observe_sites(&late_members)
+        Ok(())
     }
 
-    /// Undoes this run's switches. A site that has confirmed that is `refused`, and any other `unknown`.
-    fn roll_back_sites(&mut self, retry: Option<Retry>) {
+    fn may_have_switched(&self, result: &SiteResult) -> bool {
+        self.sent_programs.lock().get(&result.name).is_some_and(|programs| !programs.is_empty())
+    }
+
+    /// Gives the sites that no stage has reached their stages as they answer, until `--retry-until`.
+    fn run_late_stages(&mut self) -> Result<(), String> {
+        loop {
+            let members = self.select_members(|_, result| result.is_none_or(is_unreached));
+            let mut queue = Vec::new();
+            for (member, status) in members.iter().zip(fetch_statuses(&members, self.registry)) {
+                let cause = status.cause.unwrap_or_default();
+                let result = match status.state {
+                    MemberState::Unreachable => Ok(Err(cause)),
+                    MemberState::Invalid => Err(anyhow::Error::msg(cause)),
+                    MemberState::Degraded | MemberState::Healthy => {
+                        self.results.remove(&member.name);
+                        queue.push(member.clone());
+                        continue;
+                    }
+                };
+                self.results.insert(status.name.clone(), SiteResult::new(status.name, result));
+            }
+            self.run_stages(&queue, true)?;
+            if !self.can_retry() || !self.results.values().any(is_unreached) {
+                return Ok(());
+            }
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+    }
+
+    /// Returns how many loops of the site run the deployed file, or cannot be read.
+    fn count_deployed_loops(&self, &Recipient { configuration, loops, .. }: &Recipient) -> usize {
+        let count_other_loops =
+            |plan: SwitchPlan| plan.list_switches().filter(|(_, it)| it.changes_controller()).count();
+        loops.len() - SwitchPlan::new(configuration, loops, self.change).map_or(0, count_other_loops)
+    }
+
+    /// Undoes this run's switches. A site is `refused` if its replicas then show no loop with the controller, and otherwise `unknown`.
+    fn roll_back_sites(&mut self) {
         let mut programs = std::mem::take(self.sent_programs.get_mut());
         for attempt_number in 1..=ROLLBACK_ATTEMPT_COUNT {
-            let send_rollback = |&Recipient { member, configuration, key, loops, .. }: &Recipient| {
+            let remaining_counts = Mutex::new(BTreeMap::new());
+            let send_rollback = |recipient @ &Recipient { member, configuration, key, loops, .. }: &Recipient| {
                 let change = ProgramChange::Undo(programs[&member.name].clone());
-                Ok(change_programs(configuration, key, loops, &change, None, |_| ())?.dispatch)
+                let report = change_programs(configuration, key, loops, &change, None, |_| ())?;
+                let remaining_count = self.count_deployed_loops(recipient);
+                remaining_counts.lock().insert(member.name.clone(), remaining_count);
+                Ok(report.dispatch)
             };
             let members = self.select_members(|name, _| programs.contains_key(name));
-            let retry = retry.filter(|_| attempt_number == 1);
+            let retry = self.retry.filter(|_| attempt_number == 1);
             for SiteResult { name, cause, .. } in
                 self.request.send_to_members(&members, self.registry, retry, send_rollback)
             {
-                let (outcome, cause) = match cause {
-                    Some(cause) => (SiteOutcome::Unknown, format!("the rollback is not confirmed: {cause}")),
-                    None => {
+                let (outcome, cause) = match (cause, remaining_counts.lock().remove(&name).unwrap_or_default()) {
+                    (Some(cause), _) => (SiteOutcome::Unknown, format!("the rollback is not confirmed: {cause}")),
+                    (None, 0) => {
                         programs.remove(&name);
                         (SiteOutcome::Refused, "rolled back".into())
+                    }
+                    (None, count) => {
+                        let remedy = format!("use `rollback --site {name}` for the switch of an earlier run");
+                        (SiteOutcome::Unknown, format!("{count} loops may still run this controller; {remedy}"))
                     }
                 };
                 self.results.insert(name.clone(), SiteResult { name, outcome, cause: Some(cause), loops: Vec::new() });
@@ -181,7 +252,7 @@ impl StageArguments {
             Vec::from_iter(members.iter().zip(&statuses).filter(|(_, it)| it.state >= MemberState::Degraded));
         queue.sort_by_cached_key(|(_, it)| (list_deployed_failures(it, file_hash).is_empty(), Reverse(it.state)));
         let queue = Vec::from_iter(queue.into_iter().map(|(member, _)| member.clone()));
-        let (results, sent_programs, monitor) = Default::default();
+        let (results, sent_programs, passed_names, monitor) = Default::default();
         let observation_duration = Duration::from_secs(self.observe_s.into());
         let mut deployment = StagedDeployment {
             request,
@@ -189,19 +260,22 @@ impl StageArguments {
             change,
             file_hash,
             members,
+            sizes: &self.stages,
+            retry,
             observation_duration,
             results,
             sent_programs,
+            passed_names,
             monitor,
             stage_count: 0,
         };
-        let failure = deployment.run_stages(&queue, &self.stages, retry).err();
+        let failure = deployment.run_stages(&queue, false).and_then(|()| deployment.run_late_stages()).err();
         if let Some(cause) = &failure {
             print_failure(
-                &format!("Stage {} has failed, so all stages are rolled back.", deployment.stage_count),
+                &format!("Stage {} has failed, so the switches of this run are rolled back.", deployment.stage_count),
                 std::slice::from_ref(cause),
             );
-            deployment.roll_back_sites(retry);
+            deployment.roll_back_sites();
         }
         let take_result = |status: MemberStatus| {
             deployment.results.remove(&status.name).unwrap_or_else(|| create_skipped_result(status, file_hash))

@@ -22,9 +22,14 @@ struct PausedClient(Child);
 
 impl PausedClient {
     /// Returns the result for the first site.
-    fn resume_client(mut self) -> Value {
+    fn resume_client(self) -> Value {
+        self.read_result()["sites"][0].take()
+    }
+
+    /// Resumes the client, and returns its whole result.
+    fn read_result(mut self) -> Value {
         send_signal([&self.0], Signal::CONT);
-        serde_json::from_reader::<_, Value>(self.0.stdout.take().unwrap()).unwrap()["sites"][0].take()
+        serde_json::from_reader(self.0.stdout.take().unwrap()).unwrap()
     }
 }
 
@@ -266,14 +271,32 @@ fn init_gives_each_site_its_name_and_addresses_and_all_one_operator_key() {
     }
 }
 
+/// The step of the library `faulty` fails under the C expression `failure_condition`.
+fn compile_versions(workstation: &Site, failure_condition: &str) {
+    workstation.compile_integrator("first", &[]);
+    workstation.compile_integrator("second", &["VERSION 2", "CONVERSION 1"]);
+    let failure = format!("setpoints[1] = {failure_condition} ? __builtin_nanf(\"\") : VERSION;");
+    let source = crate::programs::SOURCE.replace("setpoints[1] = VERSION;", &failure);
+    workstation.compile_library("faulty", &format!("#define VERSION 3\n#define CONVERSION 1\n{source}"));
+}
+
+#[test]
+fn sites_that_answer_late_get_a_controller_in_stages() {
+    let workstation = Site::create_empty();
+    compile_versions(&workstation, "true");
+    let mut fleet = Fleet::with_options(workstation, &["a", "b", "c"], " --controller-library libfirst.so");
+    let client = fleet.start_paused_client("deploy libfaulty.so --observe-s 10");
+    fleet.sites.iter_mut().for_each(Site::start_nodes);
+    let result = client.read_result();
+    assert!(result["stage_failure"].is_string(), "{result}");
+    let is_skipped = |site: &&Value| site["cause"].to_string().contains("not sent");
+    assert_eq!(result["sites"].as_array().unwrap().iter().filter(is_skipped).count(), 2, "{result}");
+}
+
 #[test]
 fn a_deployment_goes_in_stages_and_rolls_back_exactly_its_own_switches_when_one_fails() {
     let workstation = Site::create_empty();
-    workstation.compile_integrator("first", &[]);
-    workstation.compile_integrator("second", &["VERSION 2", "CONVERSION 1"]);
-    let failure = "setpoints[1] = input->command && input->command[0] == 13 ? __builtin_nanf(\"\") : VERSION;";
-    let source = crate::programs::SOURCE.replace("setpoints[1] = VERSION;", failure);
-    workstation.compile_library("faulty", &format!("#define VERSION 3\n#define CONVERSION 1\n{source}"));
+    compile_versions(&workstation, "input->command && input->command[0] == 13");
     let mut fleet = Fleet::with_options(workstation, &["a", "b", "c", "d"], " --controller-library libfirst.so");
     fleet.sites[..3].iter_mut().for_each(Site::start_nodes);
     let read_programs = || {
@@ -301,6 +324,8 @@ fn a_deployment_goes_in_stages_and_rolls_back_exactly_its_own_switches_when_one_
     let (causes, result) = fleet.run_with_fleet("deploy libfaulty.so --stages 1 --observe-s 4", "cause");
     assert!(result["stage_failure"].to_string().starts_with("\"b:"), "{result}");
     assert!([0, 2].iter().all(|&index| causes[index].to_string().contains("not sent")), "{result}");
+    assert!(causes[1].to_string().contains("may still run this controller"), "{result}");
+    assert_eq!(result["sites"][1]["outcome"], "unknown");
     fleet.sites[1].run_command("rollback --all", 0);
 
     let (causes, result) = fleet.run_with_fleet("deploy libsecond.so gain=0 --site a,b,c", "cause");
@@ -313,7 +338,7 @@ fn a_deployment_goes_in_stages_and_rolls_back_exactly_its_own_switches_when_one_
         println!("{result}");
         if let Some(failure) = result["stage_failure"].as_str() {
             let load_causes =
-                ["keeps missing deadlines", "does not answer", "is stalled", "is uncontrolled", "is unknown"];
+                ["keeps missing deadlines", "since their switch", "is stalled", "is uncontrolled", "is unknown"];
             assert!(!failure.starts_with("d:") && load_causes.iter().any(|it| failure.ends_with(it)), "{result}");
             wait_until("the rollback", || read_programs() == vec![json!([1, 3.0]); 3]);
         }

@@ -8,7 +8,7 @@ mod status;
 
 pub use commands::{Delivery, FleetResults, LoopResult, Recipient, SiteOutcome, SiteResult, deliver_to_site};
 pub use probe::{Probe, probe_site};
-pub use stages::{FaultMonitor, StageSize, list_deployed_failures};
+pub use stages::{FaultMonitor, StageSize, count_stage_sites, list_deployed_failures};
 pub use start::CommonStart;
 pub use status::{FleetOverview, MemberState, MemberStatus, fetch_member_status};
 

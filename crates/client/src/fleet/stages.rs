@@ -35,13 +35,19 @@ impl StageSize {
     }
 }
 
+/// Returns how many more sites may get the controller at once, after `passed_count` of `site_count` have been observed with it.
+pub fn count_stage_sites(sizes: &[StageSize], site_count: usize, passed_count: usize) -> usize {
+    let mut limits = sizes.iter().map(|size| size.count_sites(site_count));
+    limits.find(|&limit| limit > passed_count).unwrap_or(site_count) - passed_count
+}
+
 fn describe_loop_fault(status: &LoopStatus) -> String {
     format!("{} is {}", status.name, status.state)
 }
 
 /// Lists what a new controller can cause. Alarms and absent replicas are left out, since a large fleet always has new ones.
 fn list_faults(MemberStatus { status, .. }: &MemberStatus) -> BTreeSet<String> {
-    let Some(status) = status else { return ["it does not answer".into()].into() };
+    let Some(status) = status else { return BTreeSet::new() };
     let loops = status.loops.iter().filter(|it| it.find_fault_rank().is_some());
     let misses = status.sites.iter().filter(|site| site.has_recurring_misses);
     (loops.map(describe_loop_fault))
@@ -65,6 +71,8 @@ pub struct FaultMonitor {
     former_faults: BTreeMap<String, BTreeSet<String>>,
     /// The sites with a new fault in their last status.
     suspected_names: BTreeSet<String>,
+    /// The sites that have not answered the last request for their status.
+    silent_names: BTreeSet<String>,
 }
 
 impl FaultMonitor {
@@ -74,9 +82,15 @@ impl FaultMonitor {
         self.former_faults.entry(status.name.clone()).or_insert_with(list_former_faults);
     }
 
-    /// Returns a new fault if the site's previous status had one too. A single one may be a lost request.
+    /// Returns a new fault if the site's previous status had one too. A single one may be a lost request. A site that does not answer
+    /// shows nothing about the controller, since its device nodes answer whatever a step does.
     pub fn check_status(&mut self, status: &MemberStatus) -> Option<String> {
         let former = self.former_faults.get(&status.name)?;
+        if status.status.is_none() {
+            self.silent_names.insert(status.name.clone());
+            return None;
+        }
+        self.silent_names.remove(&status.name);
         let fault = list_faults(status).into_iter().find(|fault| !former.contains(fault));
         if fault.is_none() {
             self.suspected_names.remove(&status.name);
@@ -86,7 +100,12 @@ impl FaultMonitor {
 
     /// True if the site's next status can confirm a fault.
     pub fn is_suspected(&self, name: &str) -> bool {
-        self.suspected_names.contains(name)
+        self.suspected_names.contains(name) && self.has_answered(name)
+    }
+
+    /// False if the site has not answered the last request for its status.
+    pub fn has_answered(&self, name: &str) -> bool {
+        !self.silent_names.contains(name)
     }
 }
 
@@ -94,7 +113,7 @@ impl FaultMonitor {
 mod tests {
     use super::*;
     use crate::fleet::MemberState;
-    use crate::status::FleetStatus;
+    use crate::status::{FleetStatus, SiteStatus};
 
     #[test]
     fn a_stage_has_at_least_one_site() {
@@ -104,18 +123,38 @@ mod tests {
     }
 
     #[test]
+    fn a_stage_grows_only_with_the_sites_that_have_passed() {
+        let sizes = [StageSize::Count(1), StageSize::Percent(10)];
+        let counts = [0, 1, 5, 19, 20, 200].map(|passed_count| count_stage_sites(&sizes, 200, passed_count));
+        assert_eq!(counts, [1, 19, 15, 1, 180, 0]);
+    }
+
+    /// With `None`, the site does not answer.
+    fn create_status(has_fault: Option<bool>) -> MemberStatus {
+        let status = has_fault.map(|has_recurring_misses| {
+            let mut status = FleetStatus::default();
+            status.sites.push(SiteStatus { has_recurring_misses, ..Default::default() });
+            status
+        });
+        MemberStatus { name: "a".into(), state: MemberState::Healthy, cause: None, status }
+    }
+
+    #[test]
     fn only_a_new_fault_in_two_successive_statuses_counts() {
-        let create_status = |is_answering: bool| MemberStatus {
-            name: "a".into(),
-            state: MemberState::Healthy,
-            cause: None,
-            status: is_answering.then(FleetStatus::default),
-        };
-        for (was_answering, expected) in [(true, [false, false, false, true]), (false, [false; 4])] {
+        for (had_fault, expected) in [(false, [false, false, false, true]), (true, [false; 4])] {
             let mut monitor = FaultMonitor::default();
-            monitor.add_baseline(&create_status(was_answering), ArtifactHash::default());
-            let results = [false, true, false, false].map(|it| monitor.check_status(&create_status(it)).is_some());
+            monitor.add_baseline(&create_status(Some(had_fault)), ArtifactHash::default());
+            let results = [true, false, true, true].map(|it| monitor.check_status(&create_status(Some(it))).is_some());
             assert_eq!(results, expected);
         }
+    }
+
+    #[test]
+    fn a_site_that_does_not_answer_has_no_fault_and_keeps_a_suspected_one() {
+        let mut monitor = FaultMonitor::default();
+        monitor.add_baseline(&create_status(Some(false)), ArtifactHash::default());
+        let check_status = |it| (monitor.check_status(&create_status(it)).is_some(), monitor.has_answered("a"));
+        let results = [None, None, Some(true), None, Some(true)].map(check_status);
+        assert_eq!(results, [(false, false), (false, false), (false, true), (false, false), (true, true)]);
     }
 }

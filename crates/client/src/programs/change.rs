@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::{ArtifactHash, LoopSetup, ParameterValues, ProgramArtifact, Retention};
-use std::collections::{BTreeMap, BTreeSet};
+use quorumloop_wire::LoopId;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// New values by name. `None` is the controller's default.
@@ -29,8 +30,8 @@ pub enum ProgramChange {
         /// With `None`, the state is kept if the last change has kept it, and otherwise only the commands are.
         retention: Option<Retention>,
     },
-    /// Rolls back only the loops whose program is one of these, so it can be repeated.
-    Undo(BTreeSet<ArtifactHash>),
+    /// Takes back what is left of each loop's switch to this program, and keeps later changes. It can be repeated.
+    Undo(BTreeMap<LoopId, ProgramArtifact>),
     /// Takes the values that the configuration has edited since the loop last followed a file. `apply` ends with it.
     FollowFile,
 }
@@ -46,6 +47,21 @@ fn edit_parameters(parameters: &ParameterValues, edits: &ParameterEdits) -> Para
 pub(super) fn list_edits(former: &ParameterValues, present: &ParameterValues) -> ParameterEdits {
     let names = former.keys().chain(present.keys()).filter(|&name| former.get(name) != present.get(name));
     names.map(|name| (name.clone(), present.get(name).copied())).collect()
+}
+
+/// Returns the successor of `present` without the controller and the values that `switch` has given it, unless it has another controller.
+fn undo_switch(present: &ProgramArtifact, switch: &ProgramArtifact) -> Option<ProgramArtifact> {
+    let previous = switch.previous.as_ref()?;
+    if present.setup.controller != switch.setup.controller {
+        return None;
+    }
+    let mut edits = list_edits(&switch.setup.parameters, &previous.parameters);
+    // A later `set` is another operator's decision.
+    edits.retain(|name, _| present.setup.parameters.get(name) == switch.setup.parameters.get(name));
+    let parameters = edit_parameters(&present.setup.parameters, &edits);
+    // With `Everything`, the operator has declared that both controllers mean the same by the state.
+    let retention = switch.retention.filter(|&it| it == Retention::Everything).unwrap_or(Retention::Commands);
+    Some(present.create_successor(LoopSetup { controller: previous.controller, parameters }, Some(retention)))
 }
 
 impl ProgramChange {
@@ -69,7 +85,7 @@ impl ProgramChange {
     /// in the configuration that are no defaults, and `stated_defaults` the others that the file states. `file_hash` is that of a deployed file.
     pub(super) fn create_artifact(
         &self,
-        present: &ProgramArtifact,
+        (loop_id, present): (LoopId, &ProgramArtifact),
         [configured, stated_defaults]: [&ParameterValues; 2],
         file_hash: Option<ArtifactHash>,
     ) -> Result<Option<ProgramArtifact>> {
@@ -100,14 +116,10 @@ impl ProgramChange {
                 let declared = present.retention.filter(|&retention| is_undone && retention == Retention::Everything);
                 present.create_successor(setup, retention.or(declared).or(Some(Retention::Commands)))
             }
-            Self::Undo(hashes) if hashes.contains(&present.compute_hash()) => {
-                return Self::Rollback { is_to_file: false, retention: None }.create_artifact(
-                    present,
-                    [configured, stated_defaults],
-                    None,
-                );
-            }
-            Self::Undo(_) => return Ok(None),
+            Self::Undo(switches) => match switches.get(&loop_id).and_then(|switch| undo_switch(present, switch)) {
+                Some(artifact) => artifact,
+                None => return Ok(None),
+            },
             Self::FollowFile => {
                 let mut edits = list_edits(&present.file_parameters, configured);
                 let stated =
@@ -138,7 +150,7 @@ mod tests {
     ) -> Option<ProgramArtifact> {
         change
             .create_artifact(
-                present,
+                (0, present),
                 [&create_values(configured), &ParameterValues::new()],
                 Some(ArtifactHash([7; 32])),
             )
@@ -164,19 +176,37 @@ mod tests {
         let (file, stated_defaults) = (create_values(&[("gain", 2.0)]), create_values(&[("limit", 9.0)]));
         let deploy = ProgramChange::Deploy { file: [].into(), parameters: ParameterEdits::new(), retention: None };
         let present = ProgramArtifact::from_file(file.clone());
-        let deployed = deploy.create_artifact(&present, [&file, &stated_defaults], Some(ArtifactHash([7; 32])));
+        let deployed = deploy.create_artifact((0, &present), [&file, &stated_defaults], Some(ArtifactHash([7; 32])));
         let deployed = deployed.unwrap().unwrap();
         assert_eq!(deployed.setup.parameters, create_values(&[("gain", 2.0), ("limit", 9.0)]));
         let edited_file = create_values(&[("gain", 1.0), ("limit", 9.0)]);
         let followed =
-            ProgramChange::FollowFile.create_artifact(&deployed, [&ParameterValues::new(), &edited_file], None);
+            ProgramChange::FollowFile.create_artifact((0, &deployed), [&ParameterValues::new(), &edited_file], None);
         assert_eq!(followed.unwrap().unwrap().setup.parameters, edited_file);
+    }
+
+    #[test]
+    fn undoing_a_deployment_keeps_a_later_set_and_can_be_repeated() {
+        let create_edits =
+            |pairs: &[(&str, f64)]| pairs.iter().map(|&(name, value)| (name.into(), Some(value))).collect();
+        let former = ProgramArtifact::from_file(create_values(&[("gain", 1.0)]));
+        let parameters = create_edits(&[("gain", 2.0), ("limit", 3.0)]);
+        let deploy = ProgramChange::Deploy { file: [].into(), parameters, retention: None };
+        let deployed = apply_change(&deploy, &former, &[]).unwrap();
+        let tuned = apply_change(&ProgramChange::Set(create_edits(&[("limit", 4.0)])), &deployed, &[]).unwrap();
+        let undo = ProgramChange::Undo([(0, deployed)].into());
+        let undone = apply_change(&undo, &tuned, &[]).unwrap();
+        let parameters = create_values(&[("gain", 1.0), ("limit", 4.0)]);
+        assert_eq!(undone.setup, LoopSetup { controller: None, parameters });
+        assert_eq!([&undone, &former].map(|present| apply_change(&undo, present, &[])), [None, None]);
     }
 
     #[test]
     fn a_rollback_keeps_an_unconverted_state_only_if_the_deployment_has_kept_it() {
         let rollback = ProgramChange::Rollback { is_to_file: false, retention: None };
-        assert!(rollback.create_artifact(&ProgramArtifact::default(), [&ParameterValues::new(); 2], None).is_err());
+        assert!(
+            rollback.create_artifact((0, &ProgramArtifact::default()), [&ParameterValues::new(); 2], None).is_err()
+        );
         for (retention, expected) in [(None, Retention::Commands), (Some(Retention::Everything), Retention::Everything)]
         {
             let deploy = ProgramChange::Deploy { file: [].into(), parameters: ParameterEdits::new(), retention };

@@ -168,7 +168,7 @@ impl<'a> SwitchPlan<'a> {
                 stated_defaults.retain(|name, value| {
                     program.get_parameters().iter().any(|it| (&it.name, it.default) == (name, *value))
                 });
-                change.create_artifact(present, [&configured.file_parameters, &stated_defaults], file_hash)
+                change.create_artifact((loop_id, present), [&configured.file_parameters, &stated_defaults], file_hash)
             };
             let plan = match present.and_then(create_artifact) {
                 Ok(Some(artifact)) => LoopPlan::Switch { previous_hash: hash, artifact: artifact.into() },

@@ -85,7 +85,7 @@ pub struct NodeStatus {
 }
 
 /// The counts are `None` if no actuator node of the site answered. Of two nodes, the higher count holds.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub struct SiteStatus {
     pub name: String,
     pub loop_count: usize,
