@@ -20,6 +20,7 @@
 #pragma weak quorumloop_get_trip_range
 #pragma weak quorumloop_is_channel_used
 #pragma weak quorumloop_is_latching_command
+#pragma weak quorumloop_prepare_module
 #pragma weak quorumloop_set_plant_parameters
 #pragma weak quorumloop_write_trip_setpoints
 #pragma weak quorumloop_write_unknown_state_setpoints
@@ -41,6 +42,7 @@ enum {
     SAMPLE_PLANT,
     START_EVENT,
     ADAPT_STATE,
+    PREPARE_MODULE,
 };
 
 typedef struct {
@@ -285,6 +287,7 @@ __attribute__((export_name("quorumloop_call_v1"))) uint32_t quorumloop_call_v1(u
         write_value_names();
         write_indicators();
         write_number(quorumloop_adapt_state != NULL);
+        write_number(quorumloop_prepare_module != NULL);
         return exchange.data_size;
     case INITIAL_STATE:
     case DEMONSTRATION_STATE:
@@ -299,6 +302,9 @@ __attribute__((export_name("quorumloop_call_v1"))) uint32_t quorumloop_call_v1(u
     case CONVERT_STATE: return convert_state();
     case ADAPT_STATE:
         if (quorumloop_adapt_state) quorumloop_adapt_state(exchange.state, (const double *)exchange.data, exchange.parameters);
+        break;
+    case PREPARE_MODULE:
+        if (quorumloop_prepare_module) quorumloop_prepare_module(exchange.period_ns);
         break;
     case APPLY_PARAMETERS: return apply_parameters();
     case CREATE_PLANT: create_plant(); break;

@@ -115,3 +115,9 @@ bool quorumloop_is_latching_command(const float *values) { return values[1] == 1
 
 void quorumloop_get_trip_range(uint32_t setpoint_index, float *minimum, float *maximum) {}
 void quorumloop_write_trip_setpoints(float *setpoints) { setpoints[TRIP_FLAG] = 1; }
+
+/* Gives the cache a snapshot for the period, beside the compiled code. */
+void quorumloop_prepare_module(int64_t period_ns) {
+    static volatile int64_t prepared_period_ns;
+    prepared_period_ns = period_ns;
+}

@@ -194,7 +194,7 @@ impl fmt::Display for Finding {
             Self::RepeatedTable { loop_id, period, fuel } => write!(
                 formatter,
                 "loop {loop_id}, period {period}: the step spends {fuel} units of fuel on a table, which a replica discards \
-                 after each step; use it in every step and derive it from no parameter, or compute it when the controller is created"
+                 after each step; compute it when the controller is created or in prepare_module, or keep it in the state"
             ),
             Self::OverBudget { step_time, budget } => {
                 write!(formatter, "the slowest step takes {step_time:.1?}, above the budget of {budget:?}")

@@ -99,6 +99,10 @@ pub trait Controller: Send + Sync + 'static {
     /// that of a value in per unit does on the rating, so that the output makes no step. It must be a pure function.
     fn adapt_state(&self, _state: &mut Self::State, _former_parameters: &[f64], _parameters: &[f64]) {}
 
+    /// Runs once in a WebAssembly module, whose steps all start from the memory that it leaves. Fill the tables here that the
+    /// step would compute from the period on first use. Native code gets no such call, and keeps its tables between steps.
+    fn prepare_module(&self, _period_ns: i64) {}
+
     /// Advances `state` to the period of `input` and writes `setpoints`, which start at their safe values.
     fn step(&self, state: &mut Self::State, input: &Input, setpoints: &mut [f32]);
 

@@ -39,6 +39,10 @@ pub(crate) trait ErasedController: Send + Sync {
     fn get_value_names(&self) -> Vec<ValueName>;
     fn get_indicators(&self) -> Vec<Indicator>;
     fn write_initial_state(&self, loop_id: u32, state: &mut [u8]);
+    /// As [`Self::write_initial_state`], while a worker waits.
+    fn write_restarted_state(&self, loop_id: u32, state: &mut [u8]) {
+        self.write_initial_state(loop_id, state);
+    }
     fn write_demonstration_state(&self, loop_id: u32, state: &mut [u8]);
     /// Leaves `state` unchanged unless it returns with finite `setpoints`.
     fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]) -> Result<(), StepError>;

@@ -1,30 +1,66 @@
 //! Has a controller validate a set of parameters, and derive a loop's limits from it.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
 
 use crate::channel_merge::MergePlan;
 use crate::control_law::ControlLaw;
 use crate::panics::{catch_panic, silence_panics};
 use crate::{LoopLimits, LoopProfile, ParameterError, ParameterSet, ProgramArtifact};
 
+/// Holds the encoded limits of the largest controller, or a refusal of [`REFUSAL_SIZE_MAX`].
+pub(crate) const ANSWER_SIZE: usize = 8192;
+const REFUSAL_SIZE_MAX: usize = 4096;
+
+/// The owned form of [`LoopLimits`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Limits {
+    command_ranges: Vec<RangeInclusive<f32>>,
+    plausible_ranges: Vec<RangeInclusive<f32>>,
+    age_limits_ms: Vec<u32>,
+}
+
 impl ControlLaw {
+    /// Calls the controller in this process, where only a panic is caught.
     pub(crate) fn create_profile(
         &self,
         parameter_set: ParameterSet,
         period_ns: i64,
     ) -> Result<Arc<LoopProfile>, ParameterError> {
+        let limits = silence_panics(|| catch_panic(|| self.compute_limits(&parameter_set.values, period_ns)));
+        let limits = limits.unwrap_or_else(|error| Err(error.to_string())).map_err(ParameterError)?;
+        self.build_profile(parameter_set, limits)
+    }
+
+    /// Encodes the limits for `parameters`, or the controller's refusal, in `answer`, which has [`ANSWER_SIZE`] bytes.
+    pub(crate) fn write_limits(&self, parameters: &[f64], period_ns: i64, answer: &mut [u8]) {
+        let limits = self.compute_limits(parameters, period_ns);
+        let limits = limits.as_ref().map_err(|reason| &reason[..reason.floor_char_boundary(REFUSAL_SIZE_MAX)]);
+        postcard::to_slice(&limits, answer).expect("the answer has room for the largest controller");
+    }
+
+    fn compute_limits(&self, parameters: &[f64], period_ns: i64) -> Result<Limits, String> {
         let declared = &self.profiles.declared;
-        let (mut description, mut plausible_ranges, mut age_limits_ms) =
-            (self.description.clone(), declared.plausible_ranges.clone(), declared.age_limits_ms.clone());
-        let mut command_ranges = Vec::from_iter(declared.command_fields.iter().map(|field| field.range.clone()));
-        let limits = LoopLimits {
-            command_ranges: &mut command_ranges,
-            plausible_ranges: &mut plausible_ranges,
-            age_limits_ms: &mut age_limits_ms,
+        let mut limits = Limits {
+            command_ranges: declared.command_fields.iter().map(|field| field.range.clone()).collect(),
+            plausible_ranges: declared.plausible_ranges.clone(),
+            age_limits_ms: declared.age_limits_ms.clone(),
         };
-        silence_panics(|| catch_panic(|| self.controller.apply_parameters(&parameter_set.values, period_ns, limits)))
-            .unwrap_or_else(|error| Err(error.to_string()))
-            .map_err(ParameterError)?;
+        let Limits { command_ranges, plausible_ranges, age_limits_ms } = &mut limits;
+        let loop_limits = LoopLimits { command_ranges, plausible_ranges, age_limits_ms };
+        self.controller.apply_parameters(parameters, period_ns, loop_limits)?;
+        Ok(limits)
+    }
+
+    pub(crate) fn build_profile(
+        &self,
+        parameter_set: ParameterSet,
+        limits: Limits,
+    ) -> Result<Arc<LoopProfile>, ParameterError> {
+        let Limits { command_ranges, plausible_ranges, age_limits_ms } = limits;
+        let (declared, mut description) = (&self.profiles.declared, self.description.clone());
         description.command_fields.iter_mut().zip(command_ranges).for_each(|(field, range)| field.range = range);
         (description.check_limits(self.state_size, &plausible_ranges))
             .map_err(|error| ParameterError(format!("with these parameters, the {}", error.reason)))?;

@@ -1,6 +1,4 @@
-//! A fixed sequence of synthetic steps, which fills the tables that a controller computes on first use.
-//!
-//! A module's snapshot depends on it, so a change needs a new `HOST_RULE_VERSION` in `module`.
+//! A fixed sequence of synthetic steps, which fills the tables that a native controller computes on first use.
 
 use std::ops::RangeInclusive;
 
@@ -16,7 +14,8 @@ use crate::{CommandField, Input, LoopProfile, StepError};
 /// Steps with one kind of input.
 const EPISODE_LENGTH: u32 = 16;
 /// Covers episodes with and without a command.
-pub(crate) const STEP_COUNT: u32 = 4 * EPISODE_LENGTH;
+pub(crate) const EPISODE_COUNT: u32 = 4;
+const STEP_COUNT: u32 = EPISODE_COUNT * EPISODE_LENGTH;
 const START_TIME_NS: i64 = 1_800_000_000_000_000_000;
 const READING_SCALES: [f32; 8] = [1.0, 10.0, 100.0, 1000.0, 3.0, 30.0, 0.1, 10_000.0];
 
@@ -73,7 +72,7 @@ impl WarmUp {
 }
 
 /// The state and the inputs of loop 0 in the synthetic steps.
-pub(crate) struct SyntheticLoop<'a> {
+struct SyntheticLoop<'a> {
     law: &'a ControlLaw,
     profile: &'a LoopProfile,
     period_ns: i64,
@@ -102,12 +101,6 @@ impl<'a> SyntheticLoop<'a> {
             command: None,
             period: START_TIME_NS / period_ns.max(1),
         }
-    }
-
-    /// Returns a loop with other readings and commands.
-    #[cfg(feature = "modules")]
-    pub fn with_seed(self, seed: u32) -> Self {
-        Self { random: Random(u64::from(seed) << 32), ..self }
     }
 
     /// Every second episode starts from the initial state, so that a latched fault hides little. The first shows normal
@@ -199,11 +192,14 @@ pub(crate) fn iterate_first_steps(law: &ControlLaw, warm_up: WarmUp) -> impl Ite
     })
 }
 
-/// Executes the synthetic steps in this process with `profile`, and returns a hash of their results.
-pub(crate) fn hash_synthetic_steps(law: &ControlLaw, profile: &LoopProfile, period_ns: i64) -> u64 {
+/// Executes the synthetic steps of `episode` in this process with `profile`, and returns a hash of their results.
+pub(crate) fn hash_synthetic_steps(law: &ControlLaw, profile: &LoopProfile, period_ns: i64, episode: u32) -> u64 {
     let mut synthetic_loop = SyntheticLoop { profile, ..SyntheticLoop::new(law, period_ns) };
     (0..STEP_COUNT).fold(0, |hash, index| {
         synthetic_loop.advance_loop(index, |state, input, setpoints| {
+            if index / EPISODE_LENGTH != episode {
+                return hash;
+            }
             match law.controller.step(state, input, setpoints) {
                 Ok(()) => xxh3_64_with_seed(setpoints.as_bytes(), xxh3_64_with_seed(state, hash)),
                 Err(_) => hash,

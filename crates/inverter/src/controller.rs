@@ -128,6 +128,10 @@ impl Controller for InverterController {
         list_conditions(&self.settings)
     }
 
+    fn prepare_module(&self, period_ns: i64) {
+        self.solvers.prepare_solver(period_ns);
+    }
+
     fn step(&self, state: &mut InverterState, input: &Input, setpoints: &mut [f32]) {
         // A controller that wraps this one need not declare its parameters.
         let values =

@@ -154,14 +154,14 @@ fn steps_and_plants_give_the_bits_of_the_library() {
 
 #[test]
 #[ignore = "needs clang for wasm32"]
-fn constructors_the_heap_and_tables_of_first_use_work() {
+fn constructors_the_heap_and_prepared_tables_work() {
     let declarations = "#include <math.h>\n#include <stdlib.h>\nstatic float *volatile large_table, *volatile lazy_table;
-        __attribute__((constructor)) static void create_table(void) { large_table = malloc(8 << 20); large_table[2000000] = 2; }";
-    let statements = "if (!lazy_table) {
+        __attribute__((constructor)) static void create_table(void) { large_table = malloc(8 << 20); large_table[2000000] = 2; }
+        void quorumloop_prepare_module(int64_t period_ns) {
             lazy_table = malloc(2 << 20);
-            for (int index = 0; index < 500000; index++) lazy_table[index] = sinf(index) + input->period_ns;
-        }
-        float *volatile scratch = malloc(190000), *volatile excess = malloc(2 << 20);
+            for (int index = 0; index < 500000; index++) lazy_table[index] = sinf(index) + period_ns;
+        }";
+    let statements = "float *volatile scratch = malloc(190000), *volatile excess = malloc(2 << 20);
         setpoints[0] = large_table[2000000] + lazy_table[0] + (scratch != 0) + (excess != 0) * (input->period < 9);
         return;";
     let registration = load_source(&edit_example(declarations, statements));
@@ -193,7 +193,13 @@ fn a_runner_gives_each_loop_its_parameters() {
 #[test]
 #[ignore = "needs clang for wasm32"]
 fn a_table_that_differs_between_loops_is_not_shared() {
-    for (expression, expected) in [("input->parameters[SPEED_MAX]", 0.5), ("input->loop_id", 3.0)] {
+    // The last two are equal in most loops and with most parameters, so that no trial run shows the difference.
+    for (expression, expected) in [
+        ("input->parameters[SPEED_MAX]", 0.5),
+        ("input->loop_id", 3.0),
+        ("input->parameters[SPEED_MAX] == 0.5 ? 7 : 1", 7.0),
+        ("input->loop_id == 3 ? 7 : 1", 7.0),
+    ] {
         let statements = format!(
             "static volatile float table[999]; static bool is_filled;
             if (!is_filled) for (int index = 0; index < 999; index++) table[index] = {expression};
@@ -220,5 +226,26 @@ fn a_failure_of_the_safe_setpoints_gives_the_declared_ones() {
         );
         program.write_safe_setpoints(&mut held);
         assert_eq!(held, [0.0]);
+    }
+}
+
+/// A worker waits for the initial state of a switch.
+#[test]
+#[ignore = "needs clang for wasm32"]
+fn a_slow_initial_state_is_refused_for_a_switch() {
+    let program = load_source(&edit_example("", "")).program;
+    for (iteration_count, is_accepted) in [(1000, true), (10_000_000, false)] {
+        let function = format!(
+            "static void initialize_slowly(void *state, uint32_t loop_id) {{
+                for (volatile int index = 0; index < {iteration_count}; index++) {{}}
+            }}"
+        );
+        let source = edit_example(&format!("#include <stdint.h>\n{function}"), "");
+        let source = source.replace(".step =", ".initialize_state = initialize_slowly, .step =");
+        let hash = ArtifactHash::compute(source.as_bytes());
+        program.add_controller(hash, &load_source(&source).program, 1).unwrap();
+        let setup = LoopSetup { controller: Some(hash), ..Default::default() };
+        let artifact = program.create_configured_artifact(0).create_successor(setup, Some(Retention::Commands));
+        assert_eq!(program.add_program(&artifact).unwrap().check_conversion(&program, 0, None).is_ok(), is_accepted);
     }
 }

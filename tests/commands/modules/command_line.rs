@@ -26,15 +26,15 @@ fn check_controller_reports_fuel_and_time_and_accepts_scratch_memory() {
     );
 }
 
-/// Each unit of fuel takes several nanoseconds here, so the fuel of the synthetic steps would last for minutes.
+/// Each unit of fuel takes several nanoseconds here, so the fuel alone would last for many seconds.
 #[test]
 #[ignore = "needs clang for wasm32"]
-fn an_endless_synthetic_step_is_refused_after_its_timeout() {
-    let statements = "static volatile uint32_t next[1 << 21];
+fn an_endless_preparation_is_refused_after_its_timeout() {
+    let declarations = "#include <stdint.h>\nvoid quorumloop_prepare_module(int64_t period_ns) { static volatile uint32_t next[1 << 21];
         for (uint32_t index = 0; index < 1 << 21; index++) next[index] = (index * 1664525 + 1013904223) % (1 << 21);
-        for (uint32_t index = 0;;) index = next[next[next[index]]];";
-    let report = check_source("", statements, 1);
-    assert!(report.contains("a timeout of a synthetic step"), "{report}");
+        for (uint32_t index = 0;;) index = next[next[next[index]]]; }";
+    let report = check_source(declarations, "", 1);
+    assert!(report.contains("a timeout of prepare_module"), "{report}");
 }
 
 #[test]

@@ -129,6 +129,7 @@ impl<C: Controller> Guest<C> {
                     .expect("the buffer is aligned, and has room for all parameters");
                 controller.adapt_state(cast_state(&mut exchange.state), former_parameters, parameters);
             }
+            (Function::PrepareModule, _) => controller.prepare_module(period_ns),
             (Function::ApplyParameters, _) => return apply_parameters(controller, exchange).into(),
             (Function::CreatePlant, plant) => {
                 let settings = PlantSettings { loop_id, seed: header.seed, noise_scale: header.noise_scale };
@@ -168,6 +169,7 @@ impl<C: Controller> Guest<C> {
             value_names: controller.get_value_names(),
             indicators: controller.get_indicators(),
             adapts_state: true,
+            has_preparation: true,
             event_kinds: self.plant_factory.map(|(_, kinds)| kinds.iter().map(|&kind| kind.into()).collect()),
             description,
         }

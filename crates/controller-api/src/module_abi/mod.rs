@@ -56,6 +56,8 @@ pub enum Function {
     StartEvent,
     /// Reads `parameters` and the former ones from `data`, and updates `state`. It is called only if [`Declaration::adapts_state`].
     AdaptState,
+    /// Gets only the period, and steps start from the memory that it leaves. It is called only if [`Declaration::has_preparation`].
+    PrepareModule,
 }
 
 /// The scalar arguments of all functions, named as in [`Input`](crate::Input), [`StoredState`](crate::StoredState) and
@@ -149,4 +151,6 @@ pub struct Declaration {
     pub indicators: Vec<Indicator>,
     /// False if the declaration ends before it.
     pub adapts_state: bool,
+    /// The same.
+    pub has_preparation: bool,
 }

@@ -98,6 +98,11 @@ fn bind_symbol(
         if symbol.st_type() == elf::STT_GNU_IFUNC {
             return Err(DISPATCH_REASON.to_owned());
         }
+        // The dynamic loader gives all libraries one copy of a unique symbol, such as an inline variable of C++, even with
+        // `RTLD_LOCAL`. A later version of a controller would get the constants of an earlier one.
+        if symbol.st_bind() == elf::STB_GNU_UNIQUE {
+            symbol.set_st_info(elf::STB_GLOBAL, symbol.st_type());
+        }
         // The library's own `step` or `sin` would otherwise yield to that of the process. A weak symbol is meant to.
         if symbol.st_bind() == elf::STB_GLOBAL || system_math.has_function(name) {
             symbol.st_other = elf::STV_PROTECTED;

@@ -21,7 +21,7 @@ pub(crate) enum Function {
     IsLatchingCommand,
     /// Writes the hash to the state.
     HashGlobalVariables,
-    /// The same, for the results of the synthetic steps with the parameters of the context's loop.
+    /// The same, for the results of the synthetic steps with the parameters of the context's loop. The period selects the episode.
     HashSyntheticSteps,
     /// Writes the time of a synthetic step to the state.
     TimeSyntheticSteps,
@@ -32,12 +32,23 @@ pub(crate) enum Function {
     ConvertRunningState,
     /// Updates the controller's own state. The first two frames have the former and the new parameters, as `f64`.
     AdaptState,
+    /// Writes the controller's own initial state for the context's loop, while a worker waits.
+    InitializeState,
+    /// The first frame has the parameters, as `f64`. Writes the controller's encoded answer to the state.
+    ApplyParameters,
 }
 
 impl Function {
     /// True if a worker waits for the result, so that the time for which the function blocks counts towards its timeout.
     pub fn is_query(self) -> bool {
-        matches!(self, Self::SafeSetpoints | Self::IsLatchingCommand | Self::ConvertRunningState | Self::AdaptState)
+        matches!(
+            self,
+            Self::SafeSetpoints
+                | Self::IsLatchingCommand
+                | Self::ConvertRunningState
+                | Self::AdaptState
+                | Self::InitializeState
+        )
     }
 
     #[inline]
@@ -66,13 +77,16 @@ impl Function {
                 catch_panic(convert_state).map(|is_converted| setpoints[0] = u8::from(is_converted).into())
             }
             Self::AdaptState => {
-                let decode_values =
-                    |bytes: &[u8]| bytes.as_chunks().0.iter().map(|&value| f64::from_ne_bytes(value)).collect();
-                let [former, new]: [ParameterList; 2] = [frames[0], frames[1]].map(decode_values);
+                let [former, new] = [frames[0], frames[1]].map(decode_parameters);
                 catch_panic(|| controller.adapt_state(state, &former, &new))
             }
+            Self::InitializeState => catch_panic(|| controller.write_restarted_state(context.loop_id, state)),
+            Self::ApplyParameters => {
+                catch_panic(|| law.write_limits(&decode_parameters(frames[0]), context.period_ns, state))
+            }
             Self::HashSyntheticSteps => {
-                catch_panic(|| state.copy_from_slice(hash_synthetic_steps(law, profile, context.period_ns).as_bytes()))
+                let hash_steps = || hash_synthetic_steps(law, profile, context.period_ns, context.period as u32);
+                catch_panic(|| state.copy_from_slice(hash_steps().as_bytes()))
             }
             Self::TimeSyntheticSteps => {
                 time_synthetic_steps(law, context.period_ns).map(|time| state.copy_from_slice(time.as_bytes()))
@@ -82,6 +96,10 @@ impl Function {
             }
         };
     }
+}
+
+fn decode_parameters(bytes: &[u8]) -> ParameterList {
+    bytes.as_chunks().0.iter().map(|&value| f64::from_ne_bytes(value)).collect()
 }
 
 pub type Values = ArrayVec<f32, SETPOINT_COUNT_MAX>;

@@ -29,6 +29,7 @@ pub(crate) use controller_runner::ControllerRunner;
 pub use fork_server::start_fork_server;
 pub(crate) use function::{Function, ParameterList};
 pub(crate) use guarded_region::{GuardedRegion, select_guard_size};
+pub(crate) use pool::is_host_failure;
 pub(crate) use resources::record_failed_allocation;
 pub use step_runner::StepRunner;
 pub use system::INITIALIZATION_TIMEOUT;

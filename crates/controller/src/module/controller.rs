@@ -15,7 +15,7 @@ use super::exchange::{
 use super::image::Image;
 use super::probe::Probe;
 use super::runner::Runner;
-use super::tables::{compute_tables, create_timeout_error};
+use super::tables::{TableError, compute_tables};
 use super::{INITIALIZATION_FUEL, ModuleCache, QUERY_FUEL, RULE_VERSION, compute_step_fuel};
 use crate::control_law::ControlLaw;
 use crate::erased_controller::{CodeIdentity, ErasedController};
@@ -26,14 +26,16 @@ use crate::{
     math,
 };
 
+type StepImage = Result<Arc<Image>, StepError>;
+
 #[derive(Clone)]
 pub struct ModuleController {
     hash: ModuleHash,
     declaration: Declaration,
     /// After the initialization. Every function but the step starts from it.
     image: Arc<Image>,
-    /// By the length of the period: with the tables that steps compute on first use, or `None` after a timeout.
-    step_images: Arc<Mutex<BTreeMap<i64, Option<Arc<Image>>>>>,
+    /// By the length of the period: with the tables that the module fills for it.
+    step_images: Arc<Mutex<BTreeMap<i64, StepImage>>>,
     cache: ModuleCache,
 }
 
@@ -47,27 +49,26 @@ impl ModuleController {
         Self { hash, declaration, image, step_images: Arc::default(), cache }
     }
 
-    /// Uses a law of its own, so that the snapshot cannot depend on any loop's parameters.
-    fn compute_step_snapshot(&self, period_ns: i64) -> io::Result<Vec<u8>> {
-        let controller = Self::new(self.hash, self.declaration.clone(), self.image.clone(), ModuleCache::default());
-        let law =
-            ControlLaw::new(self.declaration.description.clone(), Box::new(controller)).map_err(io::Error::other)?;
-        Ok(compute_tables(&law, &self.image, period_ns)?.encode_bytes())
-    }
-
     pub fn check_initial_states(&self) -> Result<(), String> {
         [Function::InitialState, Function::DemonstrationState].into_iter().try_for_each(|function| {
-            let result = self.compute_initial_state(function, 0, &mut vec![0; self.get_state_size()]);
+            let result =
+                self.compute_initial_state(function, INITIALIZATION_FUEL, 0, &mut vec![0; self.get_state_size()]);
             result.map_err(|error| format!("it has no initial state: {error}"))
         })
     }
 
-    fn compute_initial_state(&self, function: Function, loop_id: u32, state: &mut [u8]) -> Result<(), StepError> {
+    fn compute_initial_state(
+        &self,
+        function: Function,
+        fuel_limit: u64,
+        loop_id: u32,
+        state: &mut [u8],
+    ) -> Result<(), StepError> {
         let layout = &self.image.layout;
         self.image.use_instance(|instance| {
             layout.write_header(instance, &Header { loop_id, ..layout.header });
             layout.write_field(instance, STATE, state);
-            layout.call_function(instance, function, INITIALIZATION_FUEL)?;
+            layout.call_function(instance, function, fuel_limit)?;
             layout.read_field(instance, STATE, state);
             Ok(())
         })
@@ -88,20 +89,24 @@ impl ModuleController {
             }))
     }
 
-    fn get_step_image(&self, period_ns: i64) -> io::Result<Arc<Image>> {
+    fn get_step_image(&self, period_ns: i64) -> Result<Arc<Image>, TableError> {
+        if !self.declaration.has_preparation {
+            return Ok(self.image.clone());
+        }
         let mut images = lock_mutex(&self.step_images);
         if let Some(image) = images.get(&period_ns) {
-            return image.clone().ok_or_else(create_timeout_error);
+            return image.clone().map_err(TableError::Module);
         }
         let key = format!("tables {:02x?} rules {RULE_VERSION} period {period_ns}", self.hash);
-        let bytes = self.cache.get_value(&key, || self.compute_step_snapshot(period_ns));
-        if bytes.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
-            images.insert(period_ns, None);
+        let bytes = self.cache.get_value(&key, || compute_tables(&self.image, period_ns).map(|it| it.encode_bytes()));
+        if let Err(TableError::Module(error)) = &bytes {
+            images.insert(period_ns, Err(error.clone()));
         }
         let snapshot = Snapshot::decode_bytes(&bytes?);
         let snapshot = snapshot.ok_or_else(|| io::Error::other("the module's cached snapshot is invalid"))?;
-        let image = Image::new(self.image.code.clone(), snapshot, self.image.layout);
-        Ok(images.entry(period_ns).or_default().insert(image.into()).clone())
+        let image = Arc::new(Image::new(self.image.code.clone(), snapshot, self.image.layout));
+        images.insert(period_ns, Ok(image.clone()));
+        Ok(image)
     }
 }
 
@@ -115,11 +120,13 @@ impl Module for ModuleController {
     }
 
     fn create_runner(&self, law: Arc<ControlLaw>, period_ns: i64) -> io::Result<Arc<dyn ModuleRunner>> {
-        Ok(Arc::new(Runner::new(law, self.get_step_image(period_ns)?, compute_step_fuel(period_ns))?))
+        let image = self.get_step_image(period_ns).map_err(io::Error::other)?;
+        Ok(Arc::new(Runner::new(law, image, compute_step_fuel(period_ns))?))
     }
 
     fn create_probe(&self, law: Arc<ControlLaw>, period_ns: i64) -> io::Result<Box<dyn ModuleProbe>> {
-        Ok(Box::new(Probe::new(law, &*self.get_step_image(period_ns)?, compute_step_fuel(period_ns))?))
+        let image = self.get_step_image(period_ns).map_err(io::Error::other)?;
+        Ok(Box::new(Probe::new(law, &image, compute_step_fuel(period_ns))?))
     }
 }
 
@@ -185,17 +192,22 @@ impl ErasedController for ModuleController {
     }
 
     fn write_initial_state(&self, loop_id: u32, state: &mut [u8]) {
-        unwrap_result(self.compute_initial_state(Function::InitialState, loop_id, state));
+        unwrap_result(self.compute_initial_state(Function::InitialState, INITIALIZATION_FUEL, loop_id, state));
+    }
+
+    fn write_restarted_state(&self, loop_id: u32, state: &mut [u8]) {
+        unwrap_result(self.compute_initial_state(Function::InitialState, QUERY_FUEL, loop_id, state));
     }
 
     fn write_demonstration_state(&self, loop_id: u32, state: &mut [u8]) {
-        unwrap_result(self.compute_initial_state(Function::DemonstrationState, loop_id, state));
+        unwrap_result(self.compute_initial_state(Function::DemonstrationState, INITIALIZATION_FUEL, loop_id, state));
     }
 
     fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]) -> Result<(), StepError> {
-        let image = self.get_step_image(input.period_ns).map_err(|error| match error.kind() {
-            io::ErrorKind::TimedOut => StepError::Crash { signal: "a timeout of a synthetic step" },
-            _ => INSTANCE_ERROR,
+        let image = self.get_step_image(input.period_ns).map_err(|error| match error {
+            TableError::Module(StepError::Timeout) => StepError::Crash { signal: "a timeout of prepare_module" },
+            TableError::Module(error) => error,
+            TableError::Host(_) => INSTANCE_ERROR,
         })?;
         let fuel_limit = compute_step_fuel(input.period_ns);
         image

@@ -100,7 +100,7 @@ fn call_with_timeout(
 /// Checks what [`Program`] does not: that each list has its length, and fits the exchange.
 fn decode_declaration(bytes: &[u8]) -> Result<Declaration, String> {
     // Each zero is an empty list, in place of one that an older module omits at the end.
-    let declaration: Declaration = postcard::from_bytes(&[bytes, &[0; 4]].concat())
+    let declaration: Declaration = postcard::from_bytes(&[bytes, &[0; 5]].concat())
         .map_err(|error| format!("its declaration is invalid: {error}"))?;
     let Declaration { description, state_size, channels, trip_ranges, parameters, .. } = &declaration;
     if channels.len() != description.channels.len() || trip_ranges.len() != description.setpoints.len() {

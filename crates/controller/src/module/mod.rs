@@ -16,8 +16,8 @@ mod tables;
 pub(crate) use compilation::compile_in_child;
 pub use quorumloop_sandbox::Cache as ModuleCache;
 
-/// Increase it when the sandbox's rules stay, but a step can have another result: with other limits below, or other synthetic steps.
-const HOST_RULE_VERSION: u32 = 5;
+/// Increase it when the sandbox's rules stay, but a step can have another result: with other limits below, or another snapshot.
+const HOST_RULE_VERSION: u32 = 6;
 const RULE_VERSION: u32 = HOST_RULE_VERSION << 16 | quorumloop_sandbox::RULE_VERSION;
 
 /// The fuel of a step, per nanosecond of the period. A processor uses 4 to 12 units per nanosecond.

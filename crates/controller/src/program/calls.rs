@@ -1,12 +1,19 @@
 //! The calls of a controller that wait for their result, in a step process if the program is isolated.
 
 use std::io;
+use std::sync::Arc;
 
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::isolation::{ControllerRunner, Function, INITIALIZATION_TIMEOUT, Isolation, read_monotonic_time};
+use crate::isolation::{
+    ControllerRunner, Function, INITIALIZATION_TIMEOUT, Isolation, is_host_failure, read_monotonic_time,
+};
 use crate::panics::{silence_panics, wrap_panic_hook};
-use crate::{COMMAND_SOURCE, Program, Step, StepContext, StepError, StoredState};
+use crate::profile_limits::{ANSWER_SIZE, Limits};
+use crate::{
+    COMMAND_SOURCE, LoopProfile, ParameterError, ParameterSet, Program, Step, StepContext, StepError, StoredState,
+    SwitchError,
+};
 
 impl Program {
     /// Returns the program for steps with a period of `period_ns`. Its step processes have seen no other period, so a
@@ -132,6 +139,45 @@ impl Program {
         let result = std::mem::replace(&mut steps[0].result, Ok(()));
         drop(steps);
         result.map(|()| is_converted == [1.0])
+    }
+
+    /// Has the controller validate `parameter_set`. A running replica must survive any operator's values, so native code does that in
+    /// a step process. The outer error may be the host's, and so must not become the loop's refusal on one replica alone.
+    pub(super) fn call_apply_parameters(
+        &self,
+        parameter_set: ParameterSet,
+    ) -> Result<Result<Arc<LoopProfile>, ParameterError>, SwitchError> {
+        let context = StepContext { period_ns: self.get_period_ns(), ..Default::default() };
+        let (frames, mut answer) = ([parameter_set.values.as_bytes(), &[], &[], &[], &[]], [0; ANSWER_SIZE]);
+        let mut call_function = || {
+            let mut steps = [Step::new(context, frames, &mut answer, &mut [])];
+            self.finish_calls(Function::ApplyParameters, INITIALIZATION_TIMEOUT, &mut steps);
+            let [Step { result, .. }] = steps;
+            result
+        };
+        let result = match call_function() {
+            // The host may have killed the process. A defect of the controller repeats.
+            Err(StepError::Crash { .. }) => call_function(),
+            result => result,
+        };
+        let limits: Result<Limits, String> = match result {
+            Ok(()) => postcard::from_bytes(&answer).map_err(|error| SwitchError::Host(error.to_string()))?,
+            Err(error) if is_host_failure(&error) => return Err(SwitchError::Host(error.to_string())),
+            Err(StepError::Timeout) => {
+                return Err(SwitchError::Parameters("apply_parameters does not return with these parameters".into()));
+            }
+            Err(error) => Err(format!("apply_parameters fails with these parameters: {error}")),
+        };
+        Ok(limits.map_err(ParameterError).and_then(|limits| self.law.build_profile(parameter_set, limits)))
+    }
+
+    /// Writes the controller's own initial state for `loop_id` to `state`, within the limits of a conversion.
+    pub(super) fn call_initialize_state(&self, timeout: i64, loop_id: u32, state: &mut [u8]) -> Result<(), StepError> {
+        let context = StepContext { loop_id, period_ns: self.get_period_ns(), ..Default::default() };
+        let mut steps = [Step::new(context, Default::default(), state, &mut [])];
+        self.finish_call(Function::InitializeState, timeout, &mut steps);
+        let [Step { result, .. }] = steps;
+        result
     }
 
     /// As [`Self::finish_calls`], but the first hang of a function for which a worker waits gets no allowance.

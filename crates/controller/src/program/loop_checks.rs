@@ -1,11 +1,12 @@
 //! What a controller must do for the loops of a deployment or a scenario before any of them starts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::isolation::{Function, INITIALIZATION_TIMEOUT, Isolation};
 use crate::panics::{catch_panic, silence_panics};
-use crate::{DescriptionError, LoopProfile, Program, Step, StepContext};
+use crate::warm_up::EPISODE_COUNT;
+use crate::{DescriptionError, LoopProfile, Program, Step, StepContext, StepError};
 
 impl Program {
     /// Refuses a controller that has no initial state for one of `loop_ids`, or whose steps in one of them depend on the
@@ -63,18 +64,37 @@ pub(super) fn keeps_parameters(
     profile: &Arc<LoopProfile>,
 ) -> bool {
     let [used, new] = [(); 2].map(|()| isolation.create_cold_isolation());
-    hash_synthetic_steps(&used, earlier_profile).is_some()
-        && matches!([used, new].map(|it| hash_synthetic_steps(&it, profile)), [Some(used), Some(new)] if used != new)
+    // A synthetic input may crash or hang the step. That must not hide a table which the other episodes show.
+    let earlier_hashes = hash_episodes(&used, earlier_profile, 0..EPISODE_COUNT);
+    let expected_hashes = hash_episodes(&new, profile, earlier_hashes.keys().copied());
+    if earlier_hashes.len() < EPISODE_COUNT as usize {
+        // A failure has replaced the process, with its tables.
+        hash_episodes(&used, earlier_profile, earlier_hashes.into_keys());
+    }
+    let hashes = hash_episodes(&used, profile, expected_hashes.keys().copied());
+    hashes.iter().any(|(episode, hash)| expected_hashes[episode] != *hash)
 }
 
-/// Returns `None` if a step has crashed or timed out, which its synthetic input may have caused.
-fn hash_synthetic_steps(isolation: &Isolation, profile: &Arc<LoopProfile>) -> Option<u64> {
-    let context = StepContext { period_ns: isolation.factory.period_ns, ..Default::default() };
-    let mut hash = [0; size_of::<u64>()];
-    let mut steps =
-        [Step { profile: Some(profile.clone()), ..Step::new(context, Default::default(), &mut hash, &mut []) }];
-    isolation.finish_calls(Function::HashSyntheticSteps, INITIALIZATION_TIMEOUT, &mut steps);
-    let is_finished = steps[0].result.is_ok();
-    drop(steps);
-    is_finished.then(|| u64::from_ne_bytes(hash))
+/// Returns a hash of the results of each of `episodes` in which no step has crashed or timed out.
+fn hash_episodes(
+    isolation: &Isolation,
+    profile: &Arc<LoopProfile>,
+    episodes: impl Iterator<Item = u32>,
+) -> BTreeMap<u32, u64> {
+    let (mut hashes, mut timeout) = (BTreeMap::new(), INITIALIZATION_TIMEOUT);
+    for episode in episodes {
+        let context =
+            StepContext { period: episode.into(), period_ns: isolation.factory.period_ns, ..Default::default() };
+        let mut hash = [0; size_of::<u64>()];
+        let mut steps =
+            [Step { profile: Some(profile.clone()), ..Step::new(context, Default::default(), &mut hash, &mut []) }];
+        isolation.finish_calls(Function::HashSyntheticSteps, timeout, &mut steps);
+        match steps.map(|step| step.result) {
+            [Ok(())] => _ = hashes.insert(episode, u64::from_ne_bytes(hash)),
+            // The other episodes may hang too, and the caller waits for all.
+            [Err(StepError::Timeout)] => timeout = INITIALIZATION_TIMEOUT / 10,
+            [Err(_)] => {}
+        }
+    }
+    hashes
 }

@@ -7,7 +7,7 @@ use super::loop_checks::keeps_parameters;
 use super::{DeployedController, Variant};
 use crate::control_law::ControlLaw;
 use crate::parameters::insert_parameters;
-use crate::{ArtifactHash, LoopProfile, ParameterSet, ProfileBuilder, Program, ProgramArtifact};
+use crate::{ArtifactHash, LoopProfile, ParameterError, ParameterSet, ProfileBuilder, Program, ProgramArtifact};
 
 /// Why a running loop cannot switch to a controller or to parameters.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -127,27 +127,36 @@ impl Program {
         };
         let controller = artifact.setup.controller.map(find_controller).transpose()?;
         let program = controller.as_ref().map_or(self, |controller| &controller.program);
-        let (profile, refusal) = match program.create_checked_profile(artifact) {
+        let (profile, refusal) = match program.create_checked_profile(artifact)? {
             Ok(profile) => (profile, None),
-            Err(reason) => (program.law.profiles.declared.clone(), Some(reason)),
+            Err(ParameterError(reason)) => (program.law.profiles.declared.clone(), Some(reason)),
         };
         Ok(program.create_variant(artifact.clone(), controller.clone(), &profile, refusal))
     }
 
-    fn create_checked_profile(&self, artifact: &ProgramArtifact) -> Result<Arc<LoopProfile>, String> {
-        let parameter_set =
-            ParameterSet::new(&self.law.parameters, &[&artifact.setup.parameters]).map_err(|it| it.0)?;
-        let profile = self.law.create_profile(parameter_set, self.get_period_ns()).map_err(|it| it.0)?;
+    /// The inner error is the controller's refusal, which every replica gets alike.
+    fn create_checked_profile(
+        &self,
+        artifact: &ProgramArtifact,
+    ) -> Result<Result<Arc<LoopProfile>, ParameterError>, SwitchError> {
+        let profile = match ParameterSet::new(&self.law.parameters, &[&artifact.setup.parameters]) {
+            Ok(parameter_set) => self.call_apply_parameters(parameter_set)?,
+            Err(error) => Err(error),
+        };
+        Ok(profile.and_then(|profile| self.check_static_variables(&profile).map(|()| profile)))
+    }
+
+    fn check_static_variables(&self, profile: &Arc<LoopProfile>) -> Result<(), ParameterError> {
         let warm_up = &self.isolation.factory.law.profiles.warm_up;
         if self.is_isolated()
             && profile.parameter_set != warm_up.parameter_set
-            && keeps_parameters(&self.isolation, warm_up, &profile)
+            && keeps_parameters(&self.isolation, warm_up, profile)
         {
-            return Err("the controller's step keeps a value from its parameters in a static variable, such as a table that it \
-                        fills on first use; keep that value in the state, or build a module"
-                .into());
+            let reason = "the controller's step keeps a value from its parameters in a static variable, such as a table that it \
+                          fills on first use; keep that value in the state, or build a module";
+            return Err(ParameterError(reason.into()));
         }
-        Ok(profile)
+        Ok(())
     }
 
     fn create_variant(

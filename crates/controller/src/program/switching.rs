@@ -8,7 +8,6 @@ use super::DeployedController;
 use crate::commands::{Action, Command, CommandState, Effect, Entry, ProgramOrigin, ProgramReference, Target};
 use crate::failed_steps::{LOST_STATE_BYTES, cancel_retry_delay};
 use crate::isolation::{Function, ParameterList};
-use crate::panics::{catch_panic, silence_panics};
 use crate::{
     ArtifactHash, COMMAND_SOURCE, LoopProgram, Parameter, Program, Retention, STATE_SIZE_MAX, Step, StepContext,
     StepError, StoredState, SwitchError,
@@ -249,7 +248,7 @@ impl Program {
         bytes: &[u8],
         converted: &mut [u8],
     ) -> Result<bool, StepError> {
-        silence_panics(|| catch_panic(|| self.law.controller.write_initial_state(loop_id, converted)))?;
+        self.call_initialize_state(CONVERSION_TIMEOUT, loop_id, converted)?;
         if self.law.description.name != former.law.description.name {
             return Ok(false);
         }
@@ -263,12 +262,11 @@ impl Program {
     pub fn check_conversion(&self, former: &Self, loop_id: u32, state: Option<&[u8]>) -> Result<(), SwitchError> {
         let (mut stored, mut converted) = (vec![0; former.law.controller_size], vec![0; self.law.controller_size]);
         let context = &StepContext { loop_id, period_ns: self.get_period_ns(), ..Default::default() };
-        let write_initial_state = |stored| catch_panic(|| former.law.controller.write_initial_state(loop_id, stored));
         match state {
             Some(state) => {
                 stored.copy_from_slice(&state[self.get_controller_state_offset()..][..former.law.controller_size])
             }
-            None => _ = silence_panics(|| write_initial_state(&mut stored)),
+            None => _ = former.call_initialize_state(CONVERSION_TIMEOUT, loop_id, &mut stored),
         }
         let result = self.derive_state(former, context, &stored, &mut converted);
         result.map(drop).map_err(|error| SwitchError::Conversion(format!("the conversion of a state fails: {error}")))

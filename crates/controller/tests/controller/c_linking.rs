@@ -117,3 +117,14 @@ fn a_rounding_mode_ends_with_the_step_that_set_it() {
     let mut closed_loop = create_loop(&load_source(&create_source("#include <xmmintrin.h>", statements)).unwrap());
     assert_eq!([(); 2].map(|()| closed_loop.execute_step().unwrap()[0]), [1.0 / 3.0; 2]);
 }
+
+/// GCC gives such a symbol to the inline variables of C++.
+#[test]
+fn two_libraries_share_no_unique_symbol() {
+    let load_version = |limit: f32| {
+        let declarations = format!("volatile float LIMIT = {limit}; __asm__(\".type LIMIT, %gnu_unique_object\");");
+        create_loop(&load_source(&create_source(&declarations, "setpoints[0] = LIMIT; return;")).unwrap())
+    };
+    let closed_loops = [0.25, 0.75].map(load_version);
+    assert_eq!(closed_loops.map(|mut it| it.execute_step()), [Ok(vec![0.25]), Ok(vec![0.75])]);
+}

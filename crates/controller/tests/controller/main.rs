@@ -15,6 +15,7 @@ mod parameters;
 mod preemption;
 mod program;
 mod ride_through;
+mod switch_isolation;
 mod switching;
 mod trips;
 

@@ -20,8 +20,13 @@ pub use solver::Solver;
 pub(crate) struct SolverCache(OnceLock<(i64, Solver)>);
 
 impl SolverCache {
+    /// Returns the memoised solver with its period length, which is `period_ns` unless an earlier call had another.
+    pub fn prepare_solver(&self, period_ns: i64) -> &(i64, Solver) {
+        self.0.get_or_init(|| (period_ns, Solver::new(period_ns)))
+    }
+
     pub fn solve_first_input(&self, period_ns: i64, problem: &Problem) -> f64 {
-        match self.0.get_or_init(|| (period_ns, Solver::new(period_ns))) {
+        match self.prepare_solver(period_ns) {
             (cached_period_ns, solver) if *cached_period_ns == period_ns => solver.solve_problem(problem)[0],
             _ => solve_uncached(period_ns, problem),
         }
