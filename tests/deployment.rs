@@ -11,6 +11,8 @@ mod changes;
 mod commands;
 #[path = "deployment/controllers.rs"]
 mod controllers;
+#[path = "deployment/damaged_files.rs"]
+mod damaged_files;
 #[path = "deployment/dashboard.rs"]
 mod dashboard;
 #[path = "deployment/deferred_changes.rs"]
@@ -77,11 +79,15 @@ mod real_devices;
 mod recorded_changes;
 #[path = "deployment/reloads.rs"]
 mod reloads;
+#[path = "deployment/rival_changes.rs"]
+mod rival_changes;
 #[cfg(target_arch = "x86_64")]
 #[path = "deployment/schedules.rs"]
 mod schedules;
 #[path = "deployment/shared_shard.rs"]
 mod shared_shard;
+#[path = "deployment/startable_files.rs"]
+mod startable_files;
 #[path = "deployment/state_claims.rs"]
 mod state_claims;
 #[path = "deployment/stored_state.rs"]

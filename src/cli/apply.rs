@@ -10,6 +10,7 @@ use quorumloop_configuration::apply::{ApplyOptions, RevisionOptions, apply_file}
 use quorumloop_configuration::create_node_key;
 use quorumloop_configuration::keys::format_public_key;
 use quorumloop_controller::{Registry, Retention};
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -143,12 +144,15 @@ fn apply_change(arguments: ApplyArguments, backup_directory: Option<PathBuf>, re
     };
     let mut output = arguments.output.start_output();
     let mut outcome = apply_file(&arguments.configuration.path, &options, registry, &mut output)?;
-    if let Some(directory) = options.backup_directory.as_ref().filter(|_| !options.is_dry_run) {
-        restore_artifacts(directory, &arguments.configuration.path, options.key_path, registry, &mut output)?;
-    } else if !options.is_dry_run && !options.defers_activation {
-        outcome.is_complete &=
-            follow_file(&arguments.configuration.path, options.key_path, outcome.is_complete, registry, &mut output)?;
-    }
+    let path = &arguments.configuration.path;
+    let result = match &options.backup_directory {
+        _ if options.is_dry_run => Ok(true),
+        Some(directory) => restore_artifacts(directory, path, options.key_path, registry, &mut output).map(|()| true),
+        None if options.defers_activation => Ok(true),
+        None => follow_file(path, options.key_path, outcome.is_complete, registry, &mut output),
+    };
+    // The nodes have the file by now, and the exit status of an error would say that nothing has changed.
+    outcome.is_complete &= result.or_else(|error| writeln!(output, "{error:#}. Run `apply` again.").map(|()| false))?;
     let is_complete = outcome.is_complete;
     output.print_result("", serde_json::to_value(outcome)?);
     Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })

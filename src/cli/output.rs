@@ -38,11 +38,17 @@ impl Output {
 
 impl Write for Output {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.notes.as_mut().map_or_else(|| stdout().write(bytes), |notes| notes.write(bytes))
+        match &mut self.notes {
+            Some(notes) => notes.extend(bytes),
+            // A closed pipe must neither interrupt a change nor alter its exit status.
+            None => _ = stdout().write_all(bytes),
+        }
+        Ok(bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        stdout().flush()
+        _ = stdout().flush();
+        Ok(())
     }
 }
 

@@ -1,11 +1,15 @@
 //! `backup` on running nodes, and `restore` after the loss of their disks.
 
+use crate::virtual_hosts::HostFault;
 use crate::{NODE_NAMES, Site, wait_until};
-use quorumloop_node::CheckpointFile;
-use quorumloop_wire::{Certificate, Checkpoint, CheckpointId};
+use quorumloop_configuration::stored::AppliedFile;
+use quorumloop_node::{CheckpointFile, read_stored_generation};
+use quorumloop_wire::{Certificate, Checkpoint, CheckpointId, ClusterId};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::time::UNIX_EPOCH;
 
 /// Outputs its command, and the largest one that it has had.
 const CONTROLLER: &str = r#"
@@ -152,12 +156,14 @@ fn a_generation_that_the_backup_lacks_does_not_undo_a_restore() {
         site.run_command("apply", 0);
     }
     site.run_command("dispatch --all power=900", 0);
-    // The stopped hosts keep generation 2, and the workstation has only the backup.
+    // The stopped hosts keep generation 2. The workstation has only the backup, and a clock that has not been set.
+    site.prepare_virtual_hosts();
+    site.set_host_fault(HostFault::WallOffsetNs, -quorumloop_node::read_system_clock().now);
     let restore_without_hosts = |site: &mut Site| {
         site.stop_all_nodes(Signal::TERM);
         fs::rename(site.get_path("data"), site.get_path("hosts")).unwrap();
         fs::copy(site.get_path("backup/quorumloop.toml"), site.get_path("quorumloop.toml")).unwrap();
-        site.run_command("restore backup", 0);
+        assert!(site.create_virtual_command("restore backup").output().unwrap().status.success());
         fs::rename(site.get_path("hosts"), site.get_path("data")).unwrap();
     };
     restore_without_hosts(&mut site);
@@ -247,4 +253,55 @@ fn each_mistake_with_a_backup_is_refused_and_changes_nothing() {
     site.edit_configuration("loop_count = 2", "loop_count = 1");
     assert!(site.run_command("backup partial", 2).contains("has other loops or settings than the replicas"));
     assert!(!site.get_path("partial").exists());
+}
+
+#[test]
+fn a_second_restore_with_the_backups_file_outranks_the_generations_since_the_first() {
+    let mut site = Site::create_with_backup();
+    site.run_command("restore backup", 0);
+    site.check_restored_loops(&[100.0, 200.0]);
+    site.apply_live("recording_budget_mib = 1024", "recording_budget_mib = 512", "");
+    site.stop_all_nodes(Signal::TERM);
+    let generation = read_stored_generation(&site.get_path("data/replica0"), &read_cluster_id(&site));
+    wait_until("a second has passed per generation", || UNIX_EPOCH.elapsed().unwrap().as_secs() > generation.into());
+    fs::rename(site.get_path("data"), site.get_path("remote")).unwrap();
+    fs::copy(site.get_path("backup/quorumloop.toml"), site.get_path("quorumloop.toml")).unwrap();
+    site.run_command("restore backup", 0);
+    fs::rename(site.get_path("remote"), site.get_path("data")).unwrap();
+    site.start_all_nodes();
+    site.check_restored_loops(&[100.0, 200.0]);
+}
+
+fn read_cluster_id(site: &Site) -> ClusterId {
+    AppliedFile::parse_text(&site.read_file("backup/applied.toml")).unwrap().unwrap().cluster_id
+}
+
+#[test]
+fn restored_replicas_start_beside_one_that_has_missed_the_restore() {
+    let mut site = Site::create_with_backup();
+    fs::copy(site.get_path("quorumloop.toml"), site.get_path(crate::changes::HOST_FILE)).unwrap();
+    site.stop_all_nodes(Signal::TERM);
+    site.run_command("restore backup", 0);
+    // It can store no file, and so stays in generation 0 with its state.
+    fs::remove_file(site.get_path("data/replica3/applied.toml")).unwrap();
+    fs::create_dir_all(site.get_path("data/replica3/applied.toml/blocked")).unwrap();
+    site.start_hosts(&["replica3"]);
+    NODE_NAMES[2..5].iter().for_each(|name| fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap());
+    NODE_NAMES[..5].iter().for_each(|name| site.start_node(name));
+    wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
+}
+
+#[test]
+fn a_backup_in_an_existing_directory_has_a_library_at_its_relative_path() {
+    let mut site = Site::create_with_backup();
+    ["controllers", "volume"].iter().for_each(|name| fs::create_dir(site.get_path(name)).unwrap());
+    fs::rename(site.get_path("libmaximum.so"), site.get_path("controllers/libmaximum.so")).unwrap();
+    site.edit_configuration("'libmaximum.so'", "'controllers/libmaximum.so'");
+    site.stop_all_nodes(Signal::TERM);
+    // No rename can replace a mount point.
+    let read_inode = || site.get_path("volume").metadata().unwrap().ino();
+    let inode = read_inode();
+    site.run_command("backup volume", 0);
+    assert_eq!(read_inode(), inode);
+    site.run_command("restore volume --dry-run --config volume/quorumloop.toml --key-file keys/operator.key", 0);
 }

@@ -1,8 +1,10 @@
 //! `apply` on running nodes, whose hosts keep the configuration file of their installation.
 
 use crate::{NODE_NAMES, Site, run_with_timeout, wait_until};
+use quorumloop_configuration::stored::read_stored_text;
 use rustix::process::Signal;
 use serde_json::Value;
+use std::collections::BTreeSet;
 use std::fs;
 
 pub const HOST_FILE: &str = "installed.toml";
@@ -29,6 +31,16 @@ impl Site {
         names.iter().for_each(|name| self.wait_for_log(name, "is running"));
     }
 
+    /// Gives the hosts the operator's present file.
+    pub fn copy_file_to_hosts(&self) {
+        fs::copy(self.get_path("quorumloop.toml"), self.get_path("copied.toml")).unwrap();
+        fs::rename(self.get_path("copied.toml"), self.get_path(HOST_FILE)).unwrap();
+    }
+
+    pub fn read_file(&self, name: &str) -> String {
+        fs::read_to_string(self.get_path(name)).unwrap()
+    }
+
     pub fn restart_hosts(&mut self) {
         self.stop_all_nodes(Signal::TERM);
         self.start_hosts(&NODE_NAMES);
@@ -51,6 +63,18 @@ impl Site {
             let group = groups.iter().find(|group| group["loops"].as_array().unwrap().contains(&loop_id)).unwrap();
             Some([group["values"][0][1].as_f64()?, group["values"][2][1].as_f64()?])
         })
+    }
+
+    /// Waits until the nodes have recovered and the replicas agree on each command, and returns the loops in an operator's trip.
+    pub fn fetch_operator_trips(&self) -> Vec<u64> {
+        let mut groups = Vec::new();
+        wait_until("the commands are known", || {
+            groups = serde_json::from_value::<Vec<Value>>(self.wait_for_recovery()["commands"].take()).unwrap();
+            groups.iter().all(|group| group["state"] != "unknown")
+        });
+        let loops =
+            groups.iter().filter(|group| group["is_tripped"] == true).flat_map(|it| it["loops"].as_array().unwrap());
+        BTreeSet::from_iter(loops.map(|loop_id| loop_id.as_u64().unwrap())).into_iter().collect()
     }
 
     /// Returns the active power that the actuator node applies.
@@ -217,7 +241,8 @@ fn of_two_concurrent_changes_exactly_one_reaches_the_nodes() {
     assert!([[0, 2], [2, 0]].contains(&statuses), "{outputs:?}");
     let [winner, loser] = if statuses[0] == 0 { ["first.toml", "second.toml"] } else { ["second.toml", "first.toml"] };
     let read_text = |path: &str| fs::read_to_string(site.get_path(path)).unwrap();
-    NODE_NAMES.iter().for_each(|name| assert_eq!(read_text(&format!("data/{name}/applied.toml")), read_text(winner)));
+    let read_stored_file = |name| read_stored_text(&site.get_path(&format!("data/{name}"))).unwrap();
+    NODE_NAMES.iter().for_each(|name| assert_eq!(read_stored_file(name), read_text(winner)));
     assert!(!read_text(loser).contains("[[applied.shard]]"));
 }
 

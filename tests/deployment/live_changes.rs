@@ -27,7 +27,7 @@ impl Site {
     }
 
     /// Returns the table of a site with one loop, whose nodes are `sensor1` and `actuator1`.
-    fn create_second_site(&self) -> String {
+    pub(crate) fn create_second_site(&self) -> String {
         let [sensor, actuator] = [("sensor1", 7), ("actuator1", 8)].map(|(name, host)| {
             let output = self.run_command(&format!("create-key {name}"), 0);
             let key_line = output.lines().find(|line| line.starts_with("public_key")).unwrap();

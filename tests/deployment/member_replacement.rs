@@ -288,3 +288,33 @@ fn new_hosts_that_start_before_the_first_apply_do_not_pass_for_the_deployment() 
     let output = site.run_command("apply", 2);
     assert!(output.contains("works with replica0") && output.contains("--from"), "{output}");
 }
+
+#[test]
+fn the_table_of_a_replaced_member_stays_until_an_unreachable_device_node_has_followed() {
+    let mut site = Site::install_hosts(1);
+    site.add_replica("replica4", 7);
+    site.remove_replica("replica0");
+    site.install_replica("replica4", "");
+    site.stop_node("actuator0", Signal::KILL);
+    for _ in 0..2 {
+        site.run_command("apply", 1);
+        assert_eq!(site.list_members(), ["replica4", "replica1", "replica2", "replica3"]);
+        assert!(site.read_configuration().get_node_by_name("replica0").is_ok());
+    }
+    site.run_command("apply --devices-updated", 1);
+    assert!(site.read_configuration().get_node_by_name("replica0").is_err());
+}
+
+#[test]
+fn no_replacement_starts_beside_a_member_that_cannot_save() {
+    let mut site = Site::install_hosts(1);
+    site.add_replica("replica4", 7);
+    site.remove_replica("replica0");
+    site.install_replica("replica4", "");
+    let path = site.get_path("data/replica1/checkpoints.new");
+    wait_until("no write is in progress", || fs::create_dir(&path).is_ok());
+    site.wait_for_log("replica1", "cannot save checkpoints");
+    let output = site.run_command("apply", 1);
+    assert!(output.contains("waits for replica1"), "{output}");
+    assert_eq!(site.list_members(), ["replica0", "replica1", "replica2", "replica3"]);
+}

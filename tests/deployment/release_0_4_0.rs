@@ -128,7 +128,7 @@ fn an_upgrade_with_an_edited_configuration_is_refused_and_changes_no_file() {
     let bytes = fs::read(site.get_path("data/replica0/checkpoints")).unwrap();
     site.edit_configuration("loop_count = 7", "loops = ['0', '1', '3', '4', '5', '6']");
     let refusal = site.run_command("replica replica0", 2);
-    expect_parts(&refusal, &["no longer has loop site0/2", "start all nodes with the former settings first"]);
+    expect_parts(&refusal, &["no longer has loop site0/2", "first start all nodes with their former settings"]);
     assert_eq!(fs::read(site.get_path("data/replica0/checkpoints")).unwrap(), bytes);
 }
 
@@ -162,4 +162,15 @@ fn a_change_that_the_release_had_begun_gives_each_renumbered_loop_its_own_comman
     let commands =
         [0, 1, 2, 3, 4].map(find_command).map(|group| (group["values"][0][1].as_f64(), group["is_tripped"] == true));
     assert_eq!(commands, [(None, false), (Some(111.0), false), (None, false), (Some(900.0), false), (Some(0.0), true)]);
+}
+
+#[test]
+fn an_upgrade_after_going_back_names_a_remedy_that_keeps_the_state() {
+    let mut site = copy_site(60);
+    let path = site.get_path("data/replica0/saved_generation");
+    fs::write(&path, "1\n").unwrap();
+    let refusal = site.run_command("replica replica0", 2);
+    expect_parts(&refusal, &["the file is the current state: delete `saved_generation` and `applied.toml`"]);
+    fs::remove_file(path).unwrap();
+    start_with_commands(&mut site, &NODE_NAMES, STORED_COMMANDS);
 }

@@ -75,6 +75,12 @@ impl Operator {
         get_signer_id(&self.public_key)
     }
 
+    /// Identifies the key together with its rights.
+    pub(crate) fn compute_hash(&self) -> u64 {
+        let rights = serde_json::to_vec(&(&self.sites, &self.actions)).expect("lists of strings have a JSON encoding");
+        quorumloop_engine::hash_state(&[&self.public_key.signing[..], &rights].concat())
+    }
+
     /// True if this key has signed `bytes`.
     pub fn has_signed(&self, bytes: &[u8], signature: &[u8]) -> bool {
         let pair = VerifyingKey::new(0, &self.public_key).ok().zip(signature.try_into().ok());

@@ -109,12 +109,15 @@ pub fn run_scenario(
     let addresses = namespaces.as_ref().map_or(choose_addresses(scenario)?, |all| all.addresses.clone());
     let activity = plan.measures_activity.then(|| ActivityMeters::create(process_plans.len())).transpose()?;
     let memory = MemorySeries::new(scenario, process_plans.iter().map(|process| process.name.clone()));
+    // Faults delete and replace the files in it, so it must be no directory that a deployment can have.
+    let data_directory = tempfile::Builder::new().prefix("run-data").tempdir_in(output_directory);
+    let data_directory = data_directory.with_context(|| format!("cannot write in {}", output_directory.display()))?;
     let create_process = |(index, process): (usize, hosting::ProcessPlan)| {
         let indexes = process.node_ids.iter().map(|&node_id| usize::from(node_id));
         let launch = Launch {
             launcher_pid: std::process::id(),
             output_directory: output_directory.into(),
-            data_directory: output_directory.join("data").join(&process.name),
+            data_directory: data_directory.path().join(&process.name),
             secret_keys: indexes.clone().map(|index| secret_keys[index].0).collect(),
             process_index: index,
             meters_descriptor: meters.file.as_raw_fd(),

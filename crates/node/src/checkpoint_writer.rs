@@ -18,9 +18,18 @@ fn get_generation_path(path: &Path) -> PathBuf {
     path.with_file_name("saved_generation")
 }
 
-/// Returns the newest generation of the configuration under which the checkpoint file `path` has been written.
+/// Returns the contents of that file. One flipped bit must not pass for a later generation, so it has a checksum.
+fn format_generation(generation: u32) -> String {
+    format!("{generation} {:08x}\n", xxh3_64(&generation.to_le_bytes()) as u32)
+}
+
+/// Returns the newest generation of the configuration under which the checkpoint file `path` has been written, or 0 if that
+/// is unknown. Earlier releases wrote no checksum.
 pub(crate) fn read_saved_generation(path: &Path) -> u32 {
-    std::fs::read_to_string(get_generation_path(path)).ok().and_then(|text| text.trim().parse().ok()).unwrap_or(0)
+    let text = std::fs::read_to_string(get_generation_path(path)).unwrap_or_default();
+    let generation = text.split([' ', '\n']).next().and_then(|digits| digits.parse().ok()).unwrap_or(0);
+    let is_intact = text == format_generation(generation) || text == format!("{generation}\n");
+    if is_intact { generation } else { 0 }
 }
 
 #[derive(Default)]
@@ -69,7 +78,7 @@ impl CheckpointWriter {
         self.preparation = None;
         write_atomically(&self.path, bytes)?;
         if let Some(generation) = self.new_generation {
-            write_atomically(&get_generation_path(&self.path), format!("{generation}\n").as_bytes())?;
+            write_atomically(&get_generation_path(&self.path), format_generation(generation).as_bytes())?;
             self.new_generation = None;
         }
         Ok(())

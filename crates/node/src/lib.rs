@@ -48,7 +48,9 @@ pub use simulated_devices::{SimulatedActuator, SimulatedSensors};
 pub use startup::{NodeSettings, OpenNode, StartupError, open_successor, raise_descriptor_limit, reserve_descriptors};
 pub use stolen_time::{StolenTimeMeter, read_thread_cpu_time};
 pub use storage::{CheckpointFile, CheckpointStore, FileUpdates, InitialStart, SAVE_INTERVAL, StorageError};
-pub use stored_state::{StateLoss, StoredState, describe_conversion_failure, load_stored_state};
+pub use stored_state::{
+    StateLoss, StoredState, describe_conversion_failure, load_stored_state, read_stored_generation,
+};
 pub use system::clock_status::read_clock_error_bound;
 pub use system::heap::{release_free_memory, release_thread_heap, reserve_whole_heaps};
 pub use system::mapping::Mapping;

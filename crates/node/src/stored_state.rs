@@ -9,7 +9,7 @@ use quorumloop_engine::{
     SigningKeys, Sites,
 };
 use quorumloop_migration::{ReleaseContext, check_data_directory, convert_state, read_checkpoints};
-use quorumloop_wire::LoopId;
+use quorumloop_wire::{ClusterId, LoopId};
 use rustix::io::Errno;
 use std::collections::BTreeSet;
 use std::io;
@@ -25,7 +25,7 @@ pub struct StoredState {
     pub loss: Option<StateLoss>,
     /// The loops that the file shows to have had a state to lose: not the initial one, nor one that the operator discards.
     pub started_loops: BTreeSet<LoopId>,
-    /// The loops that the configuration has gained since the file was written.
+    /// The loops that the configuration has gained since the file was written. After a restore those are all.
     pub added_loops: BTreeSet<LoopId>,
     /// The file `periods` shows that the replica has run before.
     pub has_saved_periods: bool,
@@ -105,33 +105,72 @@ fn find_moved_id(layout: &Layout, signing_keys: &SigningKeys, cluster: &Cluster)
     loop_change.or_else(|| has_moved_replica().then(|| "lists the replicas in another order".into()))
 }
 
-/// Refuses a file that the configuration does not succeed.
-fn check_succession(file: &CheckpointFile, saved_generation: u32, cluster: &Cluster) -> Result<(), StorageError> {
-    let (stored_generation, generation) = (file.generation, cluster.generation);
-    if stored_generation.max(saved_generation) > generation {
-        return Err(StorageError::Refused(format!(
-            "this replica has run generation {} of the configuration, and the file is of generation {generation}. Copy \
-             the newest file to this host. To undo a change, edit that file and run `quorumloop apply`",
-            stored_generation.max(saved_generation)
-        )));
+/// Names the first loop of `layout`, which is of generation 0, whose id the descriptors have taken to be another loop's. The
+/// plan of that generation is unsigned, so `apply --from` can have got another file than the one that has run.
+fn find_contradicted_loop(layout: &Layout, node: &Node) -> Option<String> {
+    let (cluster, present) = (&node.cluster, node.cluster.get_layout());
+    let layouts = Vec::from_iter(cluster.predecessors.iter().map(|it| &it.layout).chain([&present]));
+    // A later descriptor need not name the layout of generation 0 any more.
+    let shards = node.get_shards().filter(|shard| shard.generation == 0 || cluster.generation == 1);
+    let mut loops =
+        shards.flat_map(|shard| shard.loops.clone()).filter_map(|id| Some((id, layout.sites.find_name(id)?)));
+    let (loop_id, name) = loops.find(|&(id, name)| layouts.iter().all(|it| it.sites.find_name(id) != Some(name)))?;
+    Some(format!("gives the id {loop_id} of loop {name} to {}", present.sites.find_name(loop_id)?))
+}
+
+/// Returns the newest generation of the configuration that the replica with `data_directory` has run, as far as its files show.
+pub fn read_stored_generation(data_directory: &Path, cluster_id: &ClusterId) -> u32 {
+    let path = &CheckpointFile::get_path(data_directory);
+    let bytes = std::fs::read(path).unwrap_or_default();
+    match CheckpointFile::open_envelope(&bytes, cluster_id) {
+        // No other configuration would make these acceptable.
+        Ok((..STABLE_ID_VERSION, _)) | Err(StorageError::OtherCluster) => 0,
+        _ => CheckpointFile::decode(&bytes, cluster_id)
+            .map_or_else(|_| read_saved_generation(path), |file| file.generation),
     }
+}
+
+/// Refuses a file that the configuration does not succeed.
+fn check_succession(file: &CheckpointFile, saved_generation: u32, node: &Node) -> Result<(), StorageError> {
+    let cluster = &node.cluster;
+    let (stored_generation, generation) = (file.generation, cluster.generation);
+    // No file shows which of the two has happened.
     if stored_generation < saved_generation {
         return Err(StorageError::Refused(format!(
-            "it is a copy from generation {stored_generation} of the configuration, and this replica has since saved \
-             generation {saved_generation}. The copy lacks the later commands and trips, so delete it"
+            "it is a copy from generation {stored_generation} of the configuration, and this replica has run generation \
+             {saved_generation}. If you have gone back to an earlier release since, the file is the current state: delete \
+             `saved_generation` and `applied.toml` in every node's data directory, and start with that release's configuration. \
+             Otherwise it lacks the later commands and trips: move it away, and the replica takes the state of its peers"
         )));
     }
-    let layout = file.layout.as_ref().filter(|_| generation == 0 && !file.certificates.is_empty());
-    let Some(change) = layout.and_then(|layout| find_moved_id(layout, &file.signing_keys, cluster)) else {
-        return Ok(());
-    };
-    let remedy = match file.layout.as_ref().is_some_and(|layout| layout.version < STABLE_ID_VERSION) {
+    if stored_generation > generation {
+        return Err(StorageError::Refused(format!(
+            "this replica has run generation {stored_generation} of the configuration, and the file is of generation \
+             {generation}. Copy the newest file to this host. To undo a change, edit that file and run `quorumloop apply`"
+        )));
+    }
+    let is_initial = stored_generation == 0 && !file.certificates.is_empty();
+    let Some(layout) = file.layout.as_ref().filter(|_| is_initial) else { return Ok(()) };
+    if generation > 0 {
+        let is_restored = layout.sites.get_restore_id() != cluster.get_sites().get_restore_id();
+        let Some(change) = find_contradicted_loop(layout, node).filter(|_| !is_restored) else { return Ok(()) };
+        return Err(StorageError::Refused(format!(
+            "generation {generation} of the configuration {change}, so `apply --from` has not got the file with which this \
+             replica has run. Stop all nodes, delete the table `applied` from the configuration and `applied.toml` from the \
+             sensor and actuator nodes, and repeat `quorumloop apply` with --from and that file"
+        )));
+    }
+    let Some(change) = find_moved_id(layout, &file.signing_keys, cluster) else { return Ok(()) };
+    let remedy = match layout.version < STABLE_ID_VERSION {
         true => {
-            "An earlier release wrote this file, so start all nodes with the former settings first. Then edit the file again and"
+            "An earlier release wrote this file, so otherwise first start all nodes with their former settings. Then edit the file again and"
         }
-        false => "Restore the former settings, or",
+        false => "Otherwise restore the former settings, or",
     };
-    Err(StorageError::Refused(format!("the configuration {change}. {remedy} run `quorumloop apply`")))
+    Err(StorageError::Refused(format!(
+        "the configuration {change}. If the other replicas run with it, this one has missed that change: move the file away, and \
+         it takes the state of its peers. {remedy} run `quorumloop apply`"
+    )))
 }
 
 /// Says which settings keep the state of `loop_id` from being converted, and how an operator goes on.
@@ -282,7 +321,7 @@ pub fn load_stored_state(
     };
     let (loss, saved_generation) = (result.as_ref().err().copied(), read_saved_generation(&path));
     let file = result.unwrap_or(CheckpointFile { generation: saved_generation, ..CheckpointFile::default() });
-    check_succession(&file, saved_generation, &cluster)?;
+    check_succession(&file, saved_generation, node)?;
     let restore_id = cluster.get_sites().get_restore_id();
     let is_restored = file.layout.as_ref().is_some_and(|layout| layout.sites.get_restore_id() != restore_id);
     let file = &if is_restored { CheckpointFile::default() } else { file };
@@ -293,6 +332,9 @@ pub fn load_stored_state(
     let predecessors = file.predecessors.iter().map(|predecessor| &predecessor.layout);
     let layouts = Vec::from_iter(file.layout.iter().chain(predecessors).chain(&stored.file.layout));
     let periods = SavedPeriods::read_from_directory(data_directory, &cluster, &layouts);
+    if is_restored {
+        stored.added_loops = node.get_shards().flat_map(|shard| shard.loops.clone()).collect();
+    }
     stored.has_saved_periods = !periods.is_empty();
     let loops = node.get_shards().filter(|_| loss.is_some()).flat_map(|shard| shard.loops.clone());
     stored.former_loops = loops.filter(|&id| periods.is_empty() || periods.has_loop(id)).collect();

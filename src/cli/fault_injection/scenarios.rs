@@ -3,9 +3,10 @@
 use super::progress::ProgressDisplay;
 use crate::cli::check::print_report;
 use crate::cli::init::get_default_controller;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use quorumloop_analysis::monitor::Monitor;
+use quorumloop_configuration::stored::AppliedFile;
 use quorumloop_controller::Registry;
 use quorumloop_launcher::{
     DEFAULT_LOOP_COUNT_MAX, Plan, format_default_scenario, get_default_loop_count, run_scenario,
@@ -48,6 +49,11 @@ impl OutputArguments {
         let time_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let default = || Path::new("quorumloop-output").join(format!("{time_s}-{}", std::process::id()));
         let directory = self.output_directory.clone().unwrap_or_else(default);
+        ensure!(
+            !AppliedFile::get_path(&directory).exists(),
+            "{} is a node's data directory or a backup, expected a directory for the run's own files",
+            directory.display()
+        );
         std::fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
         Ok(directory)
     }

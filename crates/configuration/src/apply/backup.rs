@@ -2,8 +2,11 @@
 //!
 //! That is no data directory, so it cannot be copied into place. Only `restore` reads it, which trips every loop.
 
+use super::host_edits::{check_revoked_keys, select_texts_of};
 use super::messages::Bytes;
 use super::survey::{NodeView, Survey};
+use crate::configuration::file::RootTable;
+use crate::configuration::plan::compute_source_hash;
 use crate::configuration::stored::AppliedFile;
 use crate::configuration::{list_examples, read_text};
 use crate::management::CLIENT_THREAD_COUNT;
@@ -16,7 +19,7 @@ use quorumloop_node::{create_directory_durably, sync_parent_directory, write_ato
 use quorumloop_wire::{Certificate, ClusterId, Keyring, LoopId, NodeId, QUORUM_SIZE, SecretKey};
 use serde::{Deserialize, Serialize};
 use std::collections::btree_map::{BTreeMap, Entry};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::time::{Duration, Instant};
 
 const VERSION: u32 = 1;
@@ -85,6 +88,13 @@ fn check_generation(configuration: &Configuration, survey: &Survey) -> Result<()
     Ok(())
 }
 
+/// Refuses a file with a key that the replicas have revoked, which a restore would make valid again.
+fn check_keys(Configuration { plan, text, .. }: &Configuration, survey: &Survey) -> Result<()> {
+    survey.check_keys()?;
+    let texts = survey.download_replica_texts();
+    check_revoked_keys(&select_texts_of(plan, &texts), plan, &RootTable::parse_text(text)?, compute_source_hash(text)?)
+}
+
 /// Returns each loop's newest valid certificate, and the number of its replicas that have sent a valid one.
 fn fetch_newest_certificates(
     configuration: &Configuration,
@@ -134,7 +144,12 @@ fn read_companion_files(configuration: &Configuration) -> Result<Vec<(String, Ve
     let paths = optional_paths.iter().filter(|path| path.exists()).chain(&configuration.controller_library);
     let read_file = |path: &PathBuf| {
         let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok((path.file_name().unwrap_or_default().to_string_lossy().into_owned(), bytes))
+        // The backup's configuration finds a library of a subdirectory only at the same path.
+        let is_inside =
+            |it: &&Path| it.components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir));
+        let relative_path = path.strip_prefix(configuration.get_directory()).ok().filter(is_inside);
+        let name = relative_path.map(Path::as_os_str).or(path.file_name()).unwrap_or_default();
+        Ok((name.to_string_lossy().into_owned(), bytes))
     };
     let texts = [
         (CONFIGURATION_FILE_NAME, configuration.text.clone()),
@@ -182,17 +197,29 @@ fn collect_artifacts(
     Ok(artifacts)
 }
 
-/// `directory` appears with all of `files`, or not at all. If it is a symbolic link, its target does.
+/// `directory` is a backup only once it has [`STATES_FILE_NAME`], which comes last. If it is a symbolic link, its target is.
 fn write_directory(directory: &Path, files: &[(String, Vec<u8>)]) -> std::io::Result<()> {
     let directory = &directory.canonicalize().or_else(|_| std::path::absolute(directory))?;
-    let parent = directory.parent().unwrap_or(directory);
+    // An existing directory can be a mount point, which no rename replaces.
+    let is_existing = directory.exists();
+    let parent = directory.parent().filter(|_| !is_existing).unwrap_or(directory);
     create_directory_durably(parent)?;
     let temporary = tempfile::Builder::new().prefix(".incomplete-backup").tempdir_in(parent)?;
     for (path, bytes) in files.iter().map(|(name, bytes)| (temporary.path().join(name), bytes)) {
         path.parent().map_or(Ok(()), create_directory_durably).and_then(|()| write_atomically(&path, bytes))?;
     }
-    std::fs::rename(temporary.path(), directory)?;
-    sync_parent_directory(directory)
+    if !is_existing {
+        std::fs::rename(temporary.path(), directory)?;
+        return sync_parent_directory(directory);
+    }
+    let mut names =
+        temporary.path().read_dir()?.map(|entry| Ok(entry?.file_name())).collect::<std::io::Result<Vec<_>>>()?;
+    names.sort_by_key(|name| name == STATES_FILE_NAME);
+    for name in names {
+        std::fs::rename(temporary.path().join(&name), directory.join(&name))?;
+        sync_parent_directory(&directory.join(name))?;
+    }
+    Ok(())
 }
 
 /// Writes the loops' newest saved states and the configuration to the new `directory`. The nodes keep running.
@@ -207,6 +234,7 @@ pub fn create_backup(
     let (cluster, mut files) = (&configuration.cluster, read_companion_files(configuration)?);
     let survey = &Survey::new(&configuration.nodes, &cluster.id, &configuration.data_directory);
     check_generation(configuration, survey)?;
+    check_keys(configuration, survey)?;
     let (deadline, is_running) = (Instant::now() + CHECKPOINT_TIMEOUT, survey.views.iter().any(|view| view.is_running));
     let newest = loop {
         match fetch_newest_certificates(configuration, survey, operator_key) {

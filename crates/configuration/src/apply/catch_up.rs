@@ -15,17 +15,35 @@ use std::path::Path;
 /// Returns the file that 2 members of the node's first shard run, or `None` if 2 of them run no later generation than
 /// `configuration`. The operator's signature covers neither keys nor addresses, so one replica's word is not enough.
 pub fn fetch_later_file(configuration: &Configuration, node_id: NodeId) -> Result<Option<AppliedFile>> {
+    fetch_member_file(configuration, node_id, configuration.plan.generation.saturating_add(1), true)
+}
+
+/// As [`fetch_later_file`], for a replica that has run `generation`. Its peers may only have stored that, if it was deferred.
+pub fn fetch_lost_file(configuration: &Configuration, node_id: NodeId, generation: u32) -> Result<Option<AppliedFile>> {
+    match fetch_member_file(configuration, node_id, generation, true) {
+        Ok(Some(file)) => Ok(Some(file)),
+        _ => fetch_member_file(configuration, node_id, generation, false),
+    }
+}
+
+fn fetch_member_file(
+    configuration: &Configuration,
+    node_id: NodeId,
+    generation_min: u32,
+    selects_running: bool,
+) -> Result<Option<AppliedFile>> {
     let shard = configuration.cluster.get_shards_of(node_id).next().unwrap_or(&configuration.cluster.shards[0]);
-    let member_ids = shard.replicas.iter().filter(|&&id| id != node_id);
-    let (cluster_id, generation) = (configuration.cluster.id, configuration.plan.generation);
-    let fetch_later_text = move |member: &NodeConfiguration| {
-        let is_later =
-            send_node_request(&cluster_id, member, &GenerationRequest)?.running_generation > Some(generation);
-        is_later.then(|| download_text(&cluster_id, member, true)).transpose()
+    let members = shard.replicas.iter().filter(|&&id| id != node_id).map(|&id| configuration.get_node(id).clone());
+    let cluster_id = configuration.cluster.id;
+    let fetch_text = move |member: &NodeConfiguration| {
+        let report = send_node_request(&cluster_id, member, &GenerationRequest)?;
+        let generation = if selects_running { report.running_generation } else { Some(report.generation) };
+        (generation >= Some(generation_min)).then(|| download_text(&cluster_id, member, selects_running)).transpose()
     };
-    let members = member_ids.map(|&id| configuration.get_node(id).clone());
-    let Some(text) = fetch_confirmed_answer(members, fetch_later_text)? else { return Ok(None) };
-    Ok(Some(AppliedFile::parse_text(&text)?.context("the replicas' file has no table `applied`")?))
+    let Some(text) = fetch_confirmed_answer(members, fetch_text)? else { return Ok(None) };
+    let file = AppliedFile::parse_text(&text)?.context("the replicas' file has no table `applied`")?;
+    ensure!(file.cluster_id == cluster_id, "the replicas' file has another cluster_id");
+    Ok(Some(file))
 }
 
 /// Returns the file `path` as it was applied, from 2 members of its first shard.

@@ -30,7 +30,8 @@ pub fn describe_lack(node: &NodeConfiguration, path: &Path, error: &anyhow::Erro
 
 pub fn upload_file(view: &NodeView, text: &str, operator_key: &SecretKey) -> Result<()> {
     ensure!(view.is_running, "it does not answer");
-    split_bytes(text.as_bytes()).try_for_each(|chunk| view.send_order(&Order::Upload(chunk), operator_key).map(drop))
+    let mut orders = split_bytes(text.as_bytes()).map(|chunk| Order::Upload(chunk.with_recipient(view.node)));
+    orders.try_for_each(|order| view.send_order(&order, operator_key).map(drop))
 }
 
 /// Returns the result for each of `views`, or `None` if another plan has reached a node before any had `file`. Every

@@ -1,10 +1,12 @@
-//! Keeps `apply` from replacing parameters that have been edited only on the hosts.
+//! Compares the file of an `apply` with what has been edited only on the hosts, and taken at a start or a reload.
 
 use crate::configuration::file::RootTable;
 use crate::configuration::list_examples;
 use crate::configuration::parameters::{hash_parameters, list_loop_parameters};
 use crate::configuration::plan::Plan;
-use anyhow::{Result, bail};
+use crate::configuration::settings::SettingsFile;
+use crate::configuration::stored::AppliedFile;
+use anyhow::{Result, bail, ensure};
 use quorumloop_controller::ParameterValues;
 use quorumloop_wire::WEAK_QUORUM_SIZE;
 use std::collections::BTreeSet;
@@ -35,6 +37,41 @@ fn list_conflicts(text: &str, base: &Plan, plan: &Plan, table: &RootTable) -> Op
         }
     }
     Some(conflicts)
+}
+
+/// Returns those of the replicas' `texts` that have the plan `base`.
+pub fn select_texts_of<'a>(base: &Plan, texts: &'a [String]) -> Vec<&'a str> {
+    let has_plan =
+        |text: &&str| AppliedFile::parse_text(text).is_ok_and(|it| it.is_some_and(|file| file.plan == *base));
+    // Most are equal, and large ones take long to parse.
+    let mut distinct_texts = BTreeSet::from_iter(texts.iter().map(String::as_str));
+    distinct_texts.retain(has_plan);
+    texts.iter().map(String::as_str).filter(|text| distinct_texts.contains(text)).collect()
+}
+
+/// True if a reload has given one of `base_texts` other settings than `text` has. A node ignores a file of its own generation,
+/// so only a new generation changes those, such as a key that is being revoked.
+pub fn has_reloaded_settings(base_texts: &[&str], text: &str) -> Result<bool> {
+    let (file, other_texts) = (SettingsFile::parse_text(text)?, base_texts.iter().filter(|&&other| other != text));
+    let mut others = other_texts.filter_map(|other| SettingsFile::parse_text(other).ok());
+    Ok(others.any(|other| !file.has_same_reloadable_settings(&other)))
+}
+
+/// Refuses a table `[[operator]]` that `base` has signed, and that 2 replicas have since revoked or changed at a reload.
+pub fn check_revoked_keys(base_texts: &[&str], base: &Plan, table: &RootTable, source_hash: u64) -> Result<()> {
+    let host_tables = Vec::from_iter(base_texts.iter().filter_map(|text| RootTable::parse_text(text).ok()));
+    for operator in &table.operator {
+        let is_signed =
+            source_hash == base.source_hash || base.lineage.operator_hashes.contains(&operator.compute_hash());
+        let revoking_count = host_tables.iter().filter(|host_table| !host_table.operator.contains(operator)).count();
+        ensure!(
+            !is_signed || revoking_count < WEAK_QUORUM_SIZE,
+            "the key {} has been revoked or changed on the replicas' hosts, and this file would make it valid again. Make the \
+             same edit in the file, or run `quorumloop apply --supersede`",
+            operator.name.escape_debug()
+        );
+    }
+    Ok(())
 }
 
 /// `texts` has each replica's file. One faulty replica can make up an edit, so it takes 2 unless only one has answered.

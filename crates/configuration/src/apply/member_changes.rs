@@ -67,8 +67,6 @@ pub struct MemberChanges<'a> {
     is_dry_run: bool,
     /// The nodes that do not run the newest generation, each with a line for the operator.
     outdated_nodes: BTreeMap<NodeId, String>,
-    /// Until then `outdated_nodes` is empty, and `views` has each node's generation.
-    has_published: bool,
     /// The operator has declared that no device node runs an earlier generation than this.
     device_generation: u32,
 }
@@ -82,16 +80,28 @@ impl<'a> MemberChanges<'a> {
         list_faults: Option<FaultLister>,
         has_updated_devices: bool,
     ) -> Result<Self> {
+        let device_generation = if has_updated_devices { configuration.plan.generation } else { 0 };
+        let views = BTreeMap::from_iter(survey.views.iter().map(|view| (view.node.id, view)));
+        let mut outdated_nodes = BTreeMap::new();
+        // An earlier `apply` may have replaced a member without them.
+        for shard in configuration.cluster.shards.iter().filter(|shard| shard.member_generation > device_generation) {
+            let devices =
+                shard.get_active_devices().flat_map(|device| device.get_nodes()).filter_map(|id| views.get(&id));
+            for view in devices.filter(|view| view.find_running_generation() < Some(shard.member_generation)) {
+                let line =
+                    format!("{} must run this file. If it does or is stopped, pass --devices-updated.", view.node.name);
+                outdated_nodes.insert(view.node.id, line);
+            }
+        }
         Ok(Self {
             replicas: Replicas::new(&RootTable::parse_text(&configuration.text)?, &configuration.plan.node_ids),
-            device_generation: if has_updated_devices { configuration.plan.generation } else { 0 },
+            device_generation,
             configuration,
-            views: survey.views.iter().map(|view| (view.node.id, view)).collect(),
+            views,
             operator_key,
             list_faults,
             is_dry_run: false,
-            outdated_nodes: BTreeMap::new(),
-            has_published: false,
+            outdated_nodes,
         })
     }
 
@@ -177,10 +187,7 @@ impl<'a> MemberChanges<'a> {
             && (plan.is_rebalancing || nodes.iter().any(is_former_member));
         // In the other cases that index already gives the device node no vote.
         let removes_vote = shard.replacement.is_none() && !self.replicas.lost_ids.contains(&shard.replicas[step.index]);
-        let is_outdated = |id: &NodeId| {
-            let generation = self.views.get(id).and_then(|view| view.find_running_generation());
-            self.outdated_nodes.contains_key(id) || !self.has_published && generation < Some(shard.member_generation)
-        };
+        let is_outdated = |id: &NodeId| self.outdated_nodes.contains_key(id);
         let outdated_id = shard.get_active_devices().flat_map(|it| it.get_nodes()).find(is_outdated);
         match outdated_id.filter(|_| follows_replacement && removes_vote) {
             Some(id) => Err(Obstacle(
@@ -339,7 +346,8 @@ impl<'a> MemberChanges<'a> {
         results.extend(admitted_shards.iter().map(|shard| (shard.id, self.check_end(shard, reports))));
 
         let generation = base.generation.checked_add(1).context("all generations have been used")?;
-        let (mut plan, mut steps) = (Plan { generation, ..Plan::clone(base) }, BTreeMap::<_, Vec<_>>::new());
+        let (mut plan, mut steps) =
+            (Plan { generation, lineage: base.extend_lineage(), ..Plan::clone(base) }, BTreeMap::<_, Vec<_>>::new());
         moves.retain(|step| results[&step.shard_id].is_ok());
         plan.start_replacements(&moves);
         for descriptor in plan.descriptors.iter_mut().filter(|it| results.get(&it.shard.id).is_some_and(Result::is_ok))
@@ -390,7 +398,7 @@ impl<'a> MemberChanges<'a> {
         let activation_failures = activation.activate_nodes(file, |view| !failures.contains_key(&view.node.id));
         failures.extend(activation_failures.into_iter().map(|(view, line)| (view.node.id, line)));
         drop(activation);
-        (self.configuration, self.outdated_nodes, self.has_published) = (configuration, failures, true);
+        (self.configuration, self.outdated_nodes) = (configuration, failures);
         Ok(())
     }
 
@@ -484,7 +492,6 @@ mod tests {
             list_faults: None,
             is_dry_run: false,
             outdated_nodes: BTreeMap::new(),
-            has_published: false,
             device_generation: 0,
         };
         let step = &MemberMove { shard_id: shard.id, index: 0, incoming };

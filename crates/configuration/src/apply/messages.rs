@@ -1,7 +1,8 @@
 //! The management requests of `quorumloop apply`, and a node's answers to them.
 
-use crate::configuration::plan::SignatureScope;
-use crate::configuration::stored::AppliedFile;
+use crate::configuration::file::RootTable;
+use crate::configuration::plan::{Plan, SignatureScope};
+use crate::configuration::stored::{AppliedFile, is_same_directory};
 use crate::management::{Handlers, Request};
 use crate::{Configuration, NodeConfiguration, NodeKind};
 use anyhow::{Context, Result, ensure};
@@ -23,6 +24,11 @@ const UPLOAD_COUNT_MAX: usize = 4;
 /// Of a configuration file or of certificates, in one response.
 pub const DOWNLOAD_CHUNK_SIZE: usize = 1 << 20;
 pub const FILE_SIZE_MAX: usize = 64 << 20;
+pub const DATA_DIRECTORY_REMEDY: &str =
+    "`apply` moves no data: stop each node, move its directory, edit the file on its host, and start it again";
+
+/// Passes a file to the node's main thread.
+type ChangeExecutor = dyn Fn(AppliedFile, ChangeAction) -> Result<Transition> + Send + Sync;
 
 #[derive(Serialize, Deserialize)]
 pub struct GenerationRequest;
@@ -36,7 +42,7 @@ impl Request for GenerationRequest {
 pub struct GenerationReport {
     /// Of the newest configuration that the node has, which it may not run yet.
     pub generation: u32,
-    /// See [`Plan::compute_digest`](crate::configuration::plan::Plan::compute_digest).
+    /// See [`Plan::compute_digest`].
     pub digest: String,
     /// The generation of each running shard of which the replica has saved a new certificate for every loop.
     pub settled_shards: BTreeMap<ShardId, u32>,
@@ -93,12 +99,21 @@ pub struct Chunk {
     size: usize,
     offset: usize,
     bytes: Bytes,
+    /// The only node that may take it, so that a faulty replica cannot pass on the upload of an `apply` that then gives up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    recipient: Option<String>,
+}
+
+impl Chunk {
+    pub fn with_recipient(self, node: &NodeConfiguration) -> Self {
+        Self { recipient: Some(node.name.clone()), ..self }
+    }
 }
 
 pub fn split_bytes(bytes: &[u8]) -> impl Iterator<Item = Chunk> {
     let (file_hash, size) = (hash_state(bytes), bytes.len());
     let chunks = (0..).step_by(UPLOAD_CHUNK_SIZE).zip(bytes.chunks(UPLOAD_CHUNK_SIZE));
-    chunks.map(move |(offset, bytes)| Chunk { file_hash, size, offset, bytes: Bytes(bytes.into()) })
+    chunks.map(move |(offset, bytes)| Chunk { file_hash, size, offset, bytes: Bytes(bytes.into()), recipient: None })
 }
 
 /// How a running node gets to another generation.
@@ -196,8 +211,11 @@ pub fn read_certificates(data_directory: &Path, cluster_id: &ClusterId) -> Resul
 
 /// Keeps a node's `applied.toml`.
 pub struct ConfigurationStore {
+    node_name: String,
     data_directory: PathBuf,
-    configuration_directory: PathBuf,
+    /// The `data_directory` of the host's file, unless the node has a directory of its own.
+    parent_directory: Option<PathBuf>,
+    configuration_path: PathBuf,
     cluster_id: ClusterId,
     newest: Mutex<Option<Arc<AppliedFile>>>,
     /// Held from the check of a file until it is on the disk.
@@ -207,10 +225,12 @@ pub struct ConfigurationStore {
 }
 
 impl ConfigurationStore {
-    pub fn new(configuration: &Configuration, data_directory: &Path) -> Self {
+    pub fn new(configuration: &Configuration, node_name: &str, data_directory: &Path) -> Self {
         Self {
+            node_name: node_name.into(),
             data_directory: data_directory.into(),
-            configuration_directory: configuration.get_directory(),
+            parent_directory: data_directory.parent().filter(|&it| it == configuration.data_directory).map(Into::into),
+            configuration_path: configuration.path.clone(),
             cluster_id: configuration.cluster.id,
             newest: Mutex::default(),
             write_lock: Mutex::default(),
@@ -225,10 +245,35 @@ impl ConfigurationStore {
         let newest = self.newest.lock().clone();
         newest.as_deref().into_iter().chain(&stored).try_for_each(|other| file.check_succession(other))?;
         *self.newest.lock() = Some(file.clone());
-        match stored.is_some_and(|stored| stored.text == file.text) {
+        match file.is_in_directory(&self.data_directory) {
             true => Ok(()),
             false => file.write_to_directory(&self.data_directory),
         }
+    }
+
+    /// True if the node has a later generation than `plan`.
+    pub fn has_later_file(&self, plan: &Plan) -> bool {
+        self.get_newest_file().is_ok_and(|file| file.plan.generation > plan.generation)
+    }
+
+    /// True if the node has stored a generation after `running` that converts the loops' states.
+    pub fn has_deferred_conversion(&self, running: &Plan) -> bool {
+        let get_layout = |plan: &Plan| plan.descriptors[0].get_layout();
+        let newest = self.get_newest_file().ok().filter(|file| file.plan.generation > running.generation);
+        newest.is_some_and(|file| !get_layout(&file.plan).has_same_program(&get_layout(running)))
+    }
+
+    /// A host that got `file` would start the node in an empty directory, without any command or trip.
+    fn check_data_directory(&self, file: &AppliedFile) -> Result<()> {
+        let Some(parent_directory) = &self.parent_directory else { return Ok(()) };
+        let directory = RootTable::parse_text(&file.text)?.get_data_directory(&self.configuration_path);
+        ensure!(
+            is_same_directory(&directory, parent_directory),
+            "data_directory is {}, but its data is in {}. {DATA_DIRECTORY_REMEDY}",
+            directory.display(),
+            parent_directory.display()
+        );
+        Ok(())
     }
 
     fn get_newest_file(&self) -> Result<Arc<AppliedFile>> {
@@ -236,7 +281,8 @@ impl ConfigurationStore {
     }
 
     /// Returns the file once `chunk` completes it.
-    fn receive_bytes(&self, Chunk { file_hash, size, offset, bytes }: Chunk) -> Result<Option<Vec<u8>>> {
+    fn receive_bytes(&self, Chunk { file_hash, size, offset, bytes, recipient }: Chunk) -> Result<Option<Vec<u8>>> {
+        ensure!(recipient.is_none_or(|name| name == self.node_name), "the order is for another node");
         ensure!(size <= FILE_SIZE_MAX, "the file has {size} bytes, expected at most {FILE_SIZE_MAX}");
         let mut uploads = self.uploads.lock();
         let index = uploads.iter().position(|(hash, received)| (*hash, received.len()) == (file_hash, offset));
@@ -257,15 +303,18 @@ impl ConfigurationStore {
         let file =
             AppliedFile::parse_text(&String::from_utf8(received)?)?.context("the file has no table `applied`")?;
         ensure!(file.cluster_id == self.cluster_id, "the file has another cluster_id");
+        self.check_data_directory(&file)?;
         Ok(Some(file))
     }
 
-    fn store_upload(&self, file: AppliedFile) -> Result<()> {
+    fn store_upload(&self, file: AppliedFile, execute_change: &ChangeExecutor) -> Result<()> {
         // A file of the same generation can have later keys than this one, which may be replayed.
         let newest = AppliedFile::read_from_directory(&self.data_directory, &file.cluster_id);
         if newest.is_some_and(|newest| newest.plan == file.plan) {
             return Ok(());
         }
+        // The node may have missed the check of this `apply`, and stores only a file with which it can start.
+        ensure!(execute_change(file.clone(), ChangeAction::Check)? != Transition::Stopping, "it is stopping");
         let generation = file.plan.generation;
         self.store_file(file)?;
         tracing::info!("stored generation {generation} of the configuration");
@@ -290,11 +339,18 @@ impl ConfigurationStore {
         }
     }
 
-    fn execute_order(&self, order: Order, host: &CurrentHost) -> Result<BTreeMap<LoopId, Bytes>> {
+    fn execute_order(
+        &self,
+        order: Order,
+        host: &CurrentHost,
+        execute_change: &ChangeExecutor,
+    ) -> Result<BTreeMap<LoopId, Bytes>> {
         match order {
-            Order::Upload(chunk) => self.receive_chunk(chunk)?.map_or(Ok(()), |file| self.store_upload(file))?,
+            Order::Upload(chunk) => {
+                self.receive_chunk(chunk)?.map_or(Ok(()), |file| self.store_upload(file, execute_change))?
+            }
             Order::CheckLibrary { path, file_hash } => {
-                let path = self.configuration_directory.join(path);
+                let path = self.configuration_path.with_file_name("").join(path);
                 ensure!(hash_file(&path)? == file_hash, "{} differs from the operator's", path.display());
             }
             Order::SaveCertificates => host.get_host().get_store().request_save(),
@@ -360,11 +416,14 @@ impl ConfigurationStore {
             }
             Ok(cut_chunk(&running.format_applied_text()?))
         });
-        let (store, current) = (self.clone(), configuration.clone());
+        let execute_change = Arc::new(execute_change);
+        let (store, current, execute_signed_change) = (self.clone(), configuration.clone(), execute_change.clone());
         handlers.add_handler(move |SignedChange(order)| {
             let change = store.select_change(order.open_order(&current)?)?;
-            change.map(|(file, action)| execute_change(file, action)).transpose()
+            change.map(|(file, action)| execute_signed_change(file, action)).transpose()
         });
-        handlers.add_handler(move |order: SignedOrder| self.execute_order(order.open_order(&configuration)?, &host));
+        handlers.add_handler(move |order: SignedOrder| {
+            self.execute_order(order.open_order(&configuration)?, &host, &*execute_change)
+        });
     }
 }

@@ -4,12 +4,14 @@
 
 mod activation;
 mod backup;
+mod base;
 mod catch_up;
 mod distribution;
 mod host_edits;
 mod leaving;
 mod member_changes;
 mod messages;
+mod options;
 mod restore;
 mod running;
 mod summary;
@@ -17,68 +19,36 @@ mod survey;
 
 pub use crate::configuration::revision::RevisionOptions;
 pub use backup::{ARTIFACT_DIRECTORY_NAME, Backup, BackupSummary, create_backup, read_artifact_file};
-pub use catch_up::{fetch_applied_text, fetch_later_file};
+pub use catch_up::{fetch_applied_text, fetch_later_file, fetch_lost_file};
 pub use member_changes::{FaultLister, MemberFault, MemberFaults};
 pub use messages::{ChangeAction, ConfigurationStore, HandoverRequest, Transition, hash_file};
+pub use options::{ApplyOptions, ParameterCheck};
 pub use running::{add_running_handler, fetch_confirmed_answer, fetch_running_text};
 
 use crate::configuration::file::RootTable;
 use crate::configuration::members::Replicas;
 use crate::configuration::plan::{AppliedTable, Plan, ShardProgram, compute_source_hash};
 use crate::configuration::revision::Planner;
-use crate::configuration::stored::AppliedFile;
+use crate::configuration::stored::{AppliedFile, is_same_directory};
 use crate::configuration::{list_examples, list_nodes, list_site_requests, load_registration, read_text};
 use crate::file_edits::replace_text;
 use crate::keys::{OPERATOR_NAME, get_key_path, read_key_file};
 use crate::management::CLIENT_THREAD_COUNT;
 use crate::parallel::map_in_parallel;
-use crate::{Configuration, NodeKind};
+use crate::{Configuration, NodeConfiguration, NodeKind};
 use activation::Activation;
 use anyhow::{Context, Result, bail, ensure};
 use distribution::{distribute_file, report_distribution, sort_views, upload_file};
 use member_changes::MemberChanges;
-use messages::Order;
-use quorumloop_controller::Registry;
-use quorumloop_engine::LoopName;
+use messages::{DATA_DIRECTORY_REMEDY, Order};
+use quorumloop_controller::{Registry, Retention};
 use quorumloop_node::describe_conversion_failure;
-use quorumloop_wire::{Certificate, LoopId, SecretKey, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{Certificate, SecretKey, WEAK_QUORUM_SIZE};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use survey::{NodeView, Survey};
-
-/// It gets the new configuration, the loops that have run before, and whether the controller or the period changes.
-pub type ParameterCheck = fn(&Configuration, &SecretKey, &[LoopId], bool) -> Result<()>;
-
-#[derive(Clone, Debug, Default)]
-pub struct ApplyOptions {
-    pub revision: RevisionOptions,
-    pub is_dry_run: bool,
-    pub allows_removal: bool,
-    /// Lets the running nodes that cannot take the change while they run stop and start again.
-    pub allows_restart: bool,
-    /// The nodes only store the file, and run it from their next start or the next call without this.
-    pub defers_activation: bool,
-    /// Plans from the nodes' generation even if the file is based on another.
-    pub supersedes: bool,
-    /// A file with the configuration that the nodes have.
-    pub base_path: Option<PathBuf>,
-    /// Makes the change a restore of the backup in this directory.
-    pub backup_directory: Option<PathBuf>,
-    /// By default `keys/operator.key` beside the configuration file.
-    pub key_path: Option<PathBuf>,
-    /// The removed replicas that never run again, so that no replacement waits for their acknowledgements.
-    pub lost_names: Vec<String>,
-    /// Each device node that does not answer has the present file or is stopped, so each shard may replace one more member.
-    pub has_updated_devices: bool,
-    /// Without it, a replacement relies on the members' own reports.
-    pub list_member_faults: Option<FaultLister>,
-    /// Fails if running loops would refuse the file's parameters. The client crate depends on this one.
-    pub check_parameters: Option<ParameterCheck>,
-    /// Validates the tables of the gateways, whose crates depend on this one.
-    pub check_gateways: Option<fn(&Configuration) -> Result<()>>,
-}
 
 #[derive(Debug, Serialize)]
 pub struct ApplyOutcome {
@@ -88,73 +58,6 @@ pub struct ApplyOutcome {
     pub is_complete: bool,
     /// The running nodes that take the change only through a restart.
     pub restarting_nodes: Vec<String>,
-}
-
-/// Returns the base of a change that replaces `rival`. The loops have their commands and trips under the plan of a quorum.
-fn select_superseding_base(rival: Plan, survey: &Survey) -> Plan {
-    // A node that has `rival` may have left a shard, and can return to it only through a replacement.
-    let has_rival_members = |plan: &Plan| {
-        let members = BTreeMap::from_iter(rival.descriptors.iter().map(|it| (it.shard.id, &it.shard.replicas)));
-        plan.descriptors.iter().all(|it| members.get(&it.shard.id).is_none_or(|&ids| *ids == it.shard.replicas))
-    };
-    let Some(mut plan) = survey.find_quorum_plan().filter(|it| *it != rival && has_rival_members(it)) else {
-        return rival;
-    };
-    plan.removed_names = plan.find_removed_names();
-    plan.generation = plan.generation.max(rival.generation);
-    let (ids, rival_ids) = (&mut plan.next_ids, rival.next_ids);
-    (ids.node, ids.shard, ids.r#loop) =
-        (ids.node.max(rival_ids.node), ids.shard.max(rival_ids.shard), ids.r#loop.max(rival_ids.r#loop));
-    // The nodes that have `rival` need a new generation, even if the file is that of `plan`.
-    plan.source_hash = !plan.source_hash;
-    plan
-}
-
-/// Returns the plan that the change starts from.
-fn select_base(
-    file: Option<&AppliedFile>,
-    table: &RootTable,
-    survey: &Survey,
-    options: &ApplyOptions,
-    registry: &Registry,
-) -> Result<Plan> {
-    let named_file = options.base_path.as_ref().map(|path| {
-        let applied = AppliedFile::parse_text(&read_text(path)?).with_context(|| path.display().to_string())?;
-        let file = applied.map_or_else(|| Configuration::read_file(path, registry)?.create_applied_file(), Ok)?;
-        ensure!(file.cluster_id == table.cluster_id, "{} has another cluster_id", path.display());
-        Ok(file)
-    });
-    let named_file = named_file.transpose()?;
-    let own_plan = file.map(|file| &file.plan);
-    let file = named_file.as_ref().or(file);
-    match (survey.find_rival(file, &table.operator_public_key), file) {
-        // The nodes have `own_plan` if this repeats an `apply` with `--from`.
-        (Some((_, rival)), _) if own_plan == Some(&rival) => Ok(rival),
-        (Some((_, rival)), _) if options.supersedes => Ok(select_superseding_base(rival, survey)),
-        (Some((name, rival)), _) => bail!(
-            "{name} has generation {} from another `apply`, and this file is based on generation {}. Make your edit in the \
-             file of that `apply`, or pass --supersede to replace its changes",
-            rival.generation,
-            file.map_or(0, |file| file.plan.generation)
-        ),
-        // Changes to an outdated file would reach a higher generation than the nodes', and reuse their loop ids.
-        (None, Some(_)) if named_file.is_none() && !survey.has_report() => bail!(
-            "no node reports its generation, so this file may be outdated. Start a replica, or pass a replica's \
-             applied.toml with --from"
-        ),
-        (None, Some(file)) => Ok(file.plan.clone()),
-        (None, None) => survey.find_initial_plan(),
-    }
-}
-
-/// Returns `options` without the renames that `base` has already, so that the command which made `base` can be repeated.
-fn remove_applied_renames(options: &RevisionOptions, base: &Plan, source_hash: u64) -> RevisionOptions {
-    let (mut options, sites) = (options.clone(), base.list_sites());
-    options.renames.retain(|former_name, name| {
-        let site_id = former_name.rsplit_once('/').map_or("", |(site_id, _)| site_id);
-        source_hash != base.source_hash || sites.find_loop(LoopName::new(site_id, name)).is_none()
-    });
-    options
 }
 
 /// Refuses to give the loops of one site, and so their commands, to a sensor or actuator node of another.
@@ -233,6 +136,41 @@ fn check_libraries(table: &RootTable, path: &Path, survey: &Survey, operator_key
         result.map(drop).with_context(|| format!("install the controller_library on the host of {}", view.node.name))
     };
     map_in_parallel(&views, CLIENT_THREAD_COUNT, check_node).into_iter().collect()
+}
+
+/// Commands go on until the restart. One that is sent after the check of the stored states would keep the replicas from starting.
+fn check_deferred_conversion(configuration: &Configuration, base: &Plan) -> Result<()> {
+    let get_field_hash = |plan: &Plan| plan.get_program().controller.revision.map(|it| it.command_field_hash);
+    let mut predecessors =
+        configuration.cluster.predecessors.iter().filter(|it| it.layout.controller == base.get_program().controller);
+    ensure!(
+        get_field_hash(base) == get_field_hash(&configuration.plan)
+            || predecessors.all(|it| it.retention == Some(Retention::Nothing)),
+        "the new controller has other command fields, so it cannot keep a command that is sent before the restart. Pass --keep \
+         nothing, or leave out --defer"
+    );
+    Ok(())
+}
+
+/// Refuses another address for a node that still runs at its former one. `apply` would not reach it, and its peers would leave it.
+fn check_moved_nodes(former_nodes: &[NodeConfiguration], survey: &Survey, table: &RootTable) -> Result<()> {
+    let silent_views = survey.views.iter().filter(|view| !view.is_running);
+    let silent_nodes = BTreeMap::from_iter(silent_views.map(|view| (&view.node.name, view.node)));
+    let is_moved = |former: &&NodeConfiguration| {
+        let node = silent_nodes.get(&former.name).filter(|node| node.public_key == former.public_key);
+        node.is_some_and(|node| !node.list_addresses().eq(former.list_addresses()))
+    };
+    let check_node = |former: &&NodeConfiguration| {
+        ensure!(
+            !NodeView::is_answering(former, &table.cluster_id),
+            "{} still runs at {}, and would be cut off. Stop it, run `apply`, and start it with the new file",
+            former.name,
+            former.address
+        );
+        Ok(())
+    };
+    let moved_nodes = Vec::from_iter(former_nodes.iter().filter(is_moved));
+    map_in_parallel(&moved_nodes, CLIENT_THREAD_COUNT, check_node).into_iter().collect()
 }
 
 /// Writes the plan, starting with `changes`.
@@ -368,12 +306,24 @@ fn apply_revision(
         options.base_path = restore::select_base_path(path, file.as_ref(), backup, survey, &table.operator_public_key);
     }
     let options = &options;
-    let base = &select_base(file.as_ref(), table, survey, options, registry)?;
+    let stored_base = &base::select_base(file.as_ref(), table, survey, options, registry)?;
     survey.check_keys()?;
-    let settled_shards = &survey.list_settled_shards(base);
     let source_hash = compute_source_hash(text)?;
-    let revision_options = &remove_applied_renames(&options.revision, base, source_hash);
-    let replica_texts = &survey.download_replica_texts();
+    // A generation that the nodes have only stored has no effect yet, so an edit starts from the one that they run.
+    let running = survey.download_earlier_file(stored_base.generation);
+    let is_edited = source_hash != stored_base.source_hash || program != *stored_base.get_program();
+    let replaced = running.as_ref().filter(|_| is_edited && backup.is_none());
+    let running_base = replaced.and_then(|(file, names)| base::select_running_base(stored_base, &file.plan, names));
+    let base = running_base.as_ref().unwrap_or(stored_base);
+    let revision_options = &match &running_base {
+        Some(running_base) => base::rebase_renames(&options.revision, stored_base, running_base, requests),
+        None => base::remove_applied_renames(&options.revision, base, source_hash),
+    };
+    let settled_shards = &survey.list_settled_shards(base);
+    let stored_texts = &survey.download_replica_texts();
+    let running_texts = running.iter().flat_map(|(file, names)| names.iter().map(|_| file.text.clone()));
+    let running_texts = &Vec::from_iter(running_texts);
+    let replica_texts = if running_base.is_some() { running_texts } else { stored_texts };
     let named_text = Vec::from_iter(options.base_path.iter().filter_map(|path| read_text(path).ok()));
     let former_texts =
         if named_text.is_empty() { (&replica_texts[..], WEAK_QUORUM_SIZE) } else { (&named_text[..], 1) };
@@ -381,24 +331,39 @@ fn apply_revision(
         return apply_revision(path, [stored_text, &text], given_options, registry, output);
     }
     if backup.is_none() {
-        restore::check_restore_id(base, file.as_ref().map(|file| &file.plan), replica_texts)?;
+        restore::check_restore_id(base, file.as_ref().map(|file| &file.plan), stored_texts)?;
     }
     let former_table = find_former_table(replica_texts, options);
     let former_table = former_table.as_ref();
-    let planner = Planner { base, settled_shards, table, former_table, requests, program, options: revision_options };
+    let stopped_ids = &survey.list_stopped_nodes(base);
+    let planner = Planner {
+        base,
+        settled_shards,
+        stopped_ids,
+        table,
+        former_table,
+        requests,
+        program,
+        options: revision_options,
+    };
     let mut plan = planner.plan_revision(source_hash)?;
     check_device_nodes(base, &plan)?;
     if backup.is_none() {
         planner.check_replacements(&plan)?;
     }
     let (program, retention) = (&registration.program, options.revision.retention);
-    let restore_lines = match &backup {
+    let mut notes = match &backup {
         Some(backup) => restore::insert_backup(&mut plan, backup, &table.cluster_id, program, retention)?,
         None => restore::convert_start_states(&mut plan, base, program, retention).map(|()| Vec::new())?,
     };
+    if running_base.is_some() {
+        notes.push(format!("replace generation {}, which has not run", base.generation));
+    }
+    let base_texts = &host_edits::select_texts_of(stored_base, stored_texts);
     let is_repetition = base.generation > 0
         && (plan.source_hash, plan.get_shard_generation()) == (base.source_hash, base.get_shard_generation())
-        && plan.is_rebalancing == base.is_rebalancing;
+        && plan.is_rebalancing == base.is_rebalancing
+        && !host_edits::has_reloaded_settings(base_texts, text)?;
     if is_repetition {
         plan = base.clone();
     }
@@ -408,10 +373,19 @@ fn apply_revision(
     configuration.check_trips()?;
     configuration.check_loops()?;
     options.check_gateways.map_or(Ok(()), |check_gateways| check_gateways(configuration))?;
-    report_plan(base, configuration, replica_texts, restore_lines, output)?;
+    report_plan(base, configuration, replica_texts, notes, output)?;
+    if let Some((file, _)) = running.as_ref().filter(|_| running_base.is_none()) {
+        writeln!(
+            output,
+            "Replicas still run generation {}, so these changes are yet to take effect.",
+            file.plan.generation
+        )?;
+        summary::describe_changes(&file.plan, base).iter().try_for_each(|change| writeln!(output, "  {change}"))?;
+    }
     let has_replacements = report_replacements(configuration, table, output)?;
     if !options.supersedes && !is_repetition {
-        host_edits::check_host_edits(replica_texts, base, &plan, table)?;
+        host_edits::check_host_edits(stored_texts, stored_base, &plan, table)?;
+        host_edits::check_revoked_keys(base_texts, stored_base, table, source_hash)?;
     }
 
     let removed_loops = list_examples(summary::list_missing_loops(base, &plan).into_iter());
@@ -435,14 +409,33 @@ fn apply_revision(
             "No replica has shown the state of {unchecked_count} loops, so their conversion is unchecked."
         )?;
     }
-    if base.get_program().controller != plan.get_program().controller {
+    if options.defers_activation && survey.views.iter().any(|view| view.is_running) {
+        check_deferred_conversion(configuration, base)?;
+    }
+    let has_other_library = former_table.is_some_and(|former| former.controller_library != table.controller_library);
+    if has_other_library || base.get_program().controller != plan.get_program().controller {
         check_libraries(table, path, survey, operator_key)?;
+    }
+    // Otherwise each node makes this check, or its data is where the file says.
+    if let Some(former) = former_table.filter(|_| backup.is_none() && !survey.has_report()) {
+        let [former_directory, directory] = [former, table].map(|table| table.get_data_directory(path));
+        ensure!(
+            is_same_directory(&former_directory, &directory),
+            "data_directory changes from {} to {}. {DATA_DIRECTORY_REMEDY}",
+            former_directory.display(),
+            directory.display()
+        );
     }
     if let Some(check_parameters) = options.check_parameters.filter(|_| backup.is_none()) {
         let loops = Vec::from_iter(configuration.get_loops().filter(|&loop_id| loop_id < base.next_ids.r#loop));
         check_parameters(configuration, operator_key, &loops, has_conversion(&base.descriptors[0].get_layout()))?;
     }
-    let mut former_nodes = former_table.and_then(|table| list_nodes(table).ok()).unwrap_or_default();
+    // The nodes that a deferred generation has removed are only in the running file, and those that it has added in the stored one.
+    let former_tables = [running_texts, stored_texts].map(|texts| find_former_table(texts, options));
+    let former_nodes = former_tables.iter().flatten().filter_map(|table| list_nodes(table).ok()).flatten();
+    let former_nodes = BTreeMap::from_iter(former_nodes.map(|node| (node.name.clone(), node)));
+    let mut former_nodes = Vec::from_iter(former_nodes.into_values());
+    check_moved_nodes(&former_nodes, survey, table)?;
     former_nodes.retain(|former| nodes.iter().all(|node| node.name != former.name));
     let former_survey = &Survey::new(&former_nodes, &table.cluster_id, &table.get_data_directory(path));
     let (mut views, removed_views): (Vec<_>, Vec<_>) =

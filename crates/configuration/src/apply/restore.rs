@@ -16,10 +16,23 @@ use quorumloop_engine::{Layout, Predecessor, Sites};
 use quorumloop_node::draw_random_bytes;
 use quorumloop_wire::{Certificate, Checkpoint, ClusterId, LoopId, PublicKey, WEAK_QUORUM_SIZE};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
-/// A restore takes the next multiple of this as its generation. The generations since the backup may be unknown, and a node
-/// that has stored one of them would ignore a file of a lower generation.
+/// Without a usable clock, a restore takes the next multiple of this as its generation.
 const RESTORE_GENERATION_STEP: u32 = 100_000;
+/// In seconds. A clock that shows an earlier Unix time has not been set.
+const UNIX_TIME_MIN: u32 = 1_700_000_000;
+
+/// Returns the generation of a restore, which is at least `generation`. The generations since the backup may be unknown, those of
+/// other restores too, and a node that has stored one of them would ignore a lower one. The time exceeds them all.
+fn select_generation(generation: u32, unix_time_s: u32) -> Option<u32> {
+    let is_clock_behind =
+        unix_time_s < UNIX_TIME_MIN || unix_time_s < generation.saturating_sub(RESTORE_GENERATION_STEP);
+    match is_clock_behind {
+        true => generation.checked_next_multiple_of(RESTORE_GENERATION_STEP),
+        false => Some(generation.max(unix_time_s)),
+    }
+}
 
 /// Returns the file to plan from, unless the nodes show their generation. `file` is the table `applied` of `path`.
 pub fn select_base_path(
@@ -110,8 +123,9 @@ pub fn insert_backup(
     let retention = retention.map(|it| if it == Retention::Commands { Retention::Nothing } else { it });
     let (predecessor, mut new_names) = (&Predecessor { layout: backup.layout.clone(), retention }, Vec::new());
     let (sites, mut renames) = (&plan.list_sites(), Vec::new());
-    plan.generation =
-        plan.generation.checked_next_multiple_of(RESTORE_GENERATION_STEP).context("all generations have been used")?;
+    let unix_time_s = UNIX_EPOCH.elapsed().ok().and_then(|time| time.as_secs().try_into().ok()).unwrap_or(0);
+    plan.generation = select_generation(plan.generation, unix_time_s).context("all generations have been used")?;
+    plan.lineage.clear_ancestors();
     for descriptor in &mut plan.descriptors {
         for (loop_id, bound_name) in descriptor.sites.get_names() {
             let (name, mut state) = (sites.find_name(loop_id).unwrap_or(bound_name), vec![0; program.get_state_size()]);

@@ -10,7 +10,7 @@ use crate::management::{CLIENT_THREAD_COUNT, Request, repeat_call_while_busy, se
 use crate::parallel::map_in_parallel;
 use crate::{NodeConfiguration, NodeKind};
 use anyhow::{Context, Result, bail, ensure};
-use quorumloop_wire::{ClusterId, LoopId, PublicKey, QUORUM_SIZE, SecretKey, ShardId, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{ClusterId, LoopId, NodeId, PublicKey, QUORUM_SIZE, SecretKey, ShardId, WEAK_QUORUM_SIZE};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -159,14 +159,38 @@ impl<'a> Survey<'a> {
         groups
     }
 
-    /// Returns the newest plan that a node has, if that is signed and neither `base` nor older. A signature is proof enough,
-    /// so one node suffices. Of two plans of one generation, it is the one that more nodes have.
+    /// Returns the generation and the digest of each plan that a node reports.
+    pub fn list_reported_plans(&self) -> Vec<(u32, &str)> {
+        self.group_views().into_keys().collect()
+    }
+
+    /// True if the plan with `digest` is of an earlier `generation` than `base`, but has changes that `base` would discard.
+    fn is_discarded_by(&self, base: &Plan, base_digest: &str, generation: u32, digest: &str) -> bool {
+        let replicas = self.views.iter().filter(|view| view.node.kind == NodeKind::Replica);
+        let reports = Vec::from_iter(replicas.filter_map(|view| view.report.as_ref()));
+        let is_successor = |report: &&&GenerationReport| {
+            let is_ancestor =
+                report.generation < base.generation && !base.lineage.excludes_plan(report.generation, &report.digest);
+            report.generation >= generation && (report.digest == base_digest || is_ancestor)
+        };
+        let holder_count = reports.iter().filter(|report| report.digest == digest).count();
+        // One replica can keep a change that the others have passed over, or a faulty one can claim that.
+        let is_passed_over =
+            holder_count < WEAK_QUORUM_SIZE && reports.iter().filter(is_successor).count() >= WEAK_QUORUM_SIZE;
+        base.lineage.excludes_plan(generation, digest) && holder_count > 0 && !is_passed_over
+    }
+
+    /// Returns the newest plan that a node has, if that is signed and neither `base` nor its ancestor. A signature is proof
+    /// enough, so one node suffices. Of two plans of one generation, it is the one that more nodes have.
     pub fn find_rival(&self, base: Option<&AppliedFile>, operator_key: &PublicKey) -> Option<(&str, Plan)> {
-        let (generation, digest) =
-            base.map_or((1, String::new()), |it| (it.plan.generation.max(1), it.plan.compute_digest()));
+        let base = base.map(|file| &file.plan);
+        let (base_generation, base_digest) = base.map_or((0, String::new()), |it| (it.generation, it.compute_digest()));
+        let is_rival = |generation, digest| match base {
+            Some(base) if generation < base_generation => self.is_discarded_by(base, &base_digest, generation, digest),
+            _ => digest != base_digest,
+        };
         let mut groups = Vec::from_iter(self.group_views());
-        groups
-            .retain(|&((other_generation, other_digest), _)| other_generation >= generation && other_digest != digest);
+        groups.retain(|&((generation, digest), _)| generation > 0 && is_rival(generation, digest));
         groups.sort_by_key(|((generation, _), views)| std::cmp::Reverse((*generation, views.len())));
         groups.iter().flat_map(|(key, views)| views.iter().map(move |view| (key, view))).find_map(|(key, view)| {
             let file =
@@ -174,6 +198,25 @@ impl<'a> Survey<'a> {
             file.table.verify_signature(view.cluster_id, operator_key).ok()?;
             Some((&*view.node.name, file.plan))
         })
+    }
+
+    /// Returns the file that most of those replicas run which have not reached `generation`, if at least 2 do, with their names.
+    pub fn download_earlier_file(&self, generation: u32) -> Option<(AppliedFile, BTreeSet<&str>)> {
+        let is_behind = |view: &&NodeView| {
+            view.node.kind == NodeKind::Replica && view.find_running_generation().is_some_and(|it| it < generation)
+        };
+        let views = Vec::from_iter(self.views.iter().filter(is_behind));
+        let download_file = |view: &&'_ NodeView<'a>| {
+            let file = AppliedFile::parse_text(&download_text(view.cluster_id, view.node, true).ok()?).ok()??;
+            (file.plan.generation < generation).then_some((&*view.node.name, file))
+        };
+        let files = Vec::from_iter(map_in_parallel(&views, CLIENT_THREAD_COUNT, download_file).into_iter().flatten());
+        let list_holders = |file: &AppliedFile| {
+            BTreeSet::from_iter(files.iter().filter(|(_, other)| other.plan == file.plan).map(|&(name, _)| name))
+        };
+        let count_copies = |file: &AppliedFile| files.iter().filter(|(_, other)| other.text == file.text).count();
+        let (_, file) = files.iter().max_by_key(|(_, file)| (list_holders(file).len(), count_copies(file)))?;
+        Some((file.clone(), list_holders(file))).filter(|(_, names)| names.len() >= WEAK_QUORUM_SIZE)
     }
 
     /// Returns the plan that 3 members of each of its shards have. No command can have been confirmed under a later one.
@@ -184,11 +227,7 @@ impl<'a> Survey<'a> {
             let mut files =
                 views.iter().filter(|_| views.len() >= QUORUM_SIZE).filter_map(|view| view.download_file().ok());
             let plan = files.find(|file| file.plan.compute_digest() == digest)?.plan;
-            let holder_ids = BTreeSet::from_iter(views.iter().filter_map(|view| plan.node_ids.get(&view.node.name)));
-            let has_quorum = |Descriptor { shard, .. }: &Descriptor| {
-                shard.replicas.iter().filter(|id| holder_ids.contains(id)).count() >= QUORUM_SIZE
-            };
-            plan.descriptors.iter().all(has_quorum).then_some(plan)
+            plan.has_quorums_in(views.iter().map(|view| &*view.node.name)).then_some(plan)
         })
     }
 
@@ -251,6 +290,13 @@ impl<'a> Survey<'a> {
             );
         }
         Ok(())
+    }
+
+    /// Returns the nodes of `plan` that do not answer. While no node runs, that says nothing about any of them.
+    pub fn list_stopped_nodes(&self, plan: &Plan) -> BTreeSet<NodeId> {
+        let has_running_node = self.views.iter().any(|view| view.is_running);
+        let stopped_views = self.views.iter().filter(|view| has_running_node && !view.is_running);
+        stopped_views.filter_map(|view| plan.node_ids.get(&view.node.name).copied()).collect()
     }
 
     /// Returns the shards of `plan` of which 3 members have saved a new certificate for every loop.

@@ -4,7 +4,7 @@ use super::file::RootTable;
 use super::plan::Plan;
 use crate::ReplicaState;
 use quorumloop_engine::{Shard, assign_ports};
-use quorumloop_wire::{NodeId, ShardId};
+use quorumloop_wire::{NodeId, QUORUM_SIZE, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The member `index` of a shard is replaced with `incoming`.
@@ -102,6 +102,13 @@ impl Plan {
             shard.replicas.contains(&node_id) || shard.replacement.is_some_and(|it| it.outgoing == node_id)
         };
         self.descriptors.iter().any(|descriptor| has_node(&descriptor.shard))
+    }
+
+    /// True if `names` has 3 members of each shard.
+    pub fn has_quorums_in<'a>(&self, names: impl Iterator<Item = &'a str>) -> bool {
+        let node_ids = BTreeSet::from_iter(names.filter_map(|name| self.node_ids.get(name)));
+        let mut members = self.descriptors.iter().map(|descriptor| &descriptor.shard.replicas);
+        members.all(|ids| ids.iter().filter(|id| node_ids.contains(id)).count() >= QUORUM_SIZE)
     }
 
     /// `self` must have its new generation.

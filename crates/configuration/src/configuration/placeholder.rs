@@ -66,8 +66,18 @@ impl Configuration {
     /// ignores the tables that only the controller can validate. No node can run with the result.
     pub fn read_file_without_library(path: &Path) -> Result<Self> {
         let text = read_text(path)?;
-        let table = RootTable::parse_text(&text)?;
-        ensure!(table.controller_library.is_some(), "{} has no controller_library", path.display());
+        ensure!(
+            RootTable::parse_text(&text)?.controller_library.is_some(),
+            "{} has no controller_library",
+            path.display()
+        );
+        Self::parse_without_controller(&text, path)
+    }
+
+    /// As [`Self::read_file_without_library`], for a file `path` that has `text`.
+    #[doc(hidden)]
+    pub fn parse_without_controller(text: &str, path: &Path) -> Result<Self> {
+        let table = RootTable::parse_text(text)?;
         let sensors = table.site.iter().flat_map(|site| &site.sensor);
         let mut source_names = BTreeSet::from_iter(sensors.flat_map(|sensor| sensor.sources.iter().flatten()));
         source_names.extend(source_names.is_empty().then_some(&table.controller));
@@ -79,7 +89,7 @@ impl Configuration {
             value_names: ValueNames::default(),
             source_names: source_names.into_iter().cloned().collect(),
         };
-        Self::parse_with_placeholder(&text, path, controller)
+        Self::parse_with_placeholder(text, path, controller)
     }
 
     /// Like [`parse`](Self::parse), with only the names of `controller`. No node can run with the result.

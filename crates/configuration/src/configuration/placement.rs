@@ -110,6 +110,7 @@ pub fn create_initial_plan(
         removed_names: None,
         former_names: Default::default(),
         is_rebalancing: false,
+        lineage: Default::default(),
         descriptors,
     })
 }

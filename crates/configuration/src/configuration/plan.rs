@@ -1,5 +1,6 @@
 //! The descriptors of all shards, and the table `applied` in which the configuration file has them, signed.
 
+use super::lineage::Lineage;
 use super::start_state::StartState;
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::{ControllerIdentity, ControllerRevision, Program};
@@ -121,6 +122,8 @@ pub struct Plan {
     /// `apply` moves members to the replicas with the fewest shards, until none is left to move.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_rebalancing: bool,
+    #[serde(skip)]
+    pub lineage: Lineage,
     /// In loop order; never empty.
     #[serde(skip)]
     pub descriptors: Vec<Descriptor>,
@@ -131,6 +134,8 @@ struct PlanHeader {
     plan: Plan,
     #[serde(with = "hex")]
     descriptors_digest: Vec<u8>,
+    #[serde(default, skip_serializing_if = "Lineage::is_empty")]
+    lineage: Lineage,
 }
 
 /// JSON, with the operator's signature of exactly these bytes. Generation 0 has no signature.
@@ -179,6 +184,15 @@ fn digest_descriptors(descriptors: &[SignedJson]) -> Vec<u8> {
 impl AppliedTable {
     /// Leaves it unsigned without `operator_key`.
     pub fn new(plan: &Plan, cluster_id: &ClusterId, operator_key: Option<&SecretKey>) -> Result<Self> {
+        Self::with_lineage(plan, plan.lineage.clone(), cluster_id, operator_key)
+    }
+
+    fn with_lineage(
+        plan: &Plan,
+        lineage: Lineage,
+        cluster_id: &ClusterId,
+        operator_key: Option<&SecretKey>,
+    ) -> Result<Self> {
         let scope = SignatureScope { context: SIGNATURE_CONTEXT, cluster_id };
         let signer = operator_key.map(|key| scope.create_signer(key)).transpose()?;
         let sign_json =
@@ -186,9 +200,15 @@ impl AppliedTable {
         let shard = plan.descriptors.iter().map(|descriptor| Ok(sign_json(serde_json::to_string(descriptor)?)));
         let shard = shard.collect::<Result<Vec<_>>>()?;
         let (node_ids, removed_names) = (plan.node_ids.clone(), plan.removed_names.clone());
-        let plan =
-            Plan { descriptors: Vec::new(), node_ids, removed_names, former_names: plan.former_names.clone(), ..*plan };
-        let header = PlanHeader { plan, descriptors_digest: digest_descriptors(&shard) };
+        let plan = Plan {
+            descriptors: Vec::new(),
+            node_ids,
+            removed_names,
+            former_names: plan.former_names.clone(),
+            lineage: Lineage::default(),
+            ..*plan
+        };
+        let header = PlanHeader { plan, descriptors_digest: digest_descriptors(&shard), lineage };
         Ok(Self { plan: sign_json(serde_json::to_string(&header)?), shard })
     }
 
@@ -205,7 +225,8 @@ impl AppliedTable {
 
     pub fn parse_plan(&self) -> Result<Plan> {
         let parse_tables = || {
-            let PlanHeader { mut plan, descriptors_digest } = serde_json::from_str(&self.plan.json)?;
+            let PlanHeader { mut plan, descriptors_digest, lineage } = serde_json::from_str(&self.plan.json)?;
+            plan.lineage = lineage;
             ensure!(descriptors_digest == digest_descriptors(&self.shard), "its descriptors are not those of its plan");
             plan.descriptors = self.shard.iter().map(|it| serde_json::from_str(&it.json)).collect::<Result<_, _>>()?;
             plan.descriptors.iter_mut().try_for_each(Descriptor::upgrade_states)?;
@@ -244,8 +265,16 @@ pub fn compute_source_hash(text: &str) -> Result<u64> {
 impl Plan {
     /// Identifies the plan, whoever has signed it, and whichever release has encoded its table.
     pub fn compute_digest(&self) -> String {
-        let table = AppliedTable::new(self, &ClusterId::default(), None).expect("a plan has a JSON encoding");
+        let table = AppliedTable::with_lineage(self, Lineage::default(), &ClusterId::default(), None)
+            .expect("a plan has a JSON encoding");
         hex::encode(Digest::compute(&[table.plan.json.as_bytes()]).0)
+    }
+
+    /// Returns the lineage of a plan that follows from this one.
+    pub fn extend_lineage(&self) -> Lineage {
+        let mut lineage = self.lineage.clone();
+        lineage.add_ancestor(self.generation, &self.compute_digest());
+        lineage
     }
 
     /// Checks what [`quorumloop_engine::Cluster::new`] does not, and what is used before that.

@@ -2,11 +2,13 @@
 
 use super::file::RootTable;
 use super::kept_shards::KeptShards;
+use super::lineage::Lineage;
 use super::members::Replicas;
 use super::parameters::{hash_parameters, list_loop_parameters};
 use super::plan::{Descriptor, NextIds, Plan, ShardProgram};
 use super::sites::SiteRequest;
 use super::start_state::StartState;
+use crate::operators::Operator;
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_controller::Retention;
 use quorumloop_engine::{
@@ -71,10 +73,20 @@ fn combine_retentions(earlier: Option<Retention>, later: Option<Retention>) -> O
     std::cmp::max_by_key(earlier, later, |retention| order.iter().position(|other| other == retention))
 }
 
+fn list_actuator_names<'a>(
+    shards: impl Iterator<Item = &'a Shard>,
+    node_ids: &BTreeMap<String, NodeId>,
+) -> BTreeSet<String> {
+    let ids = BTreeSet::from_iter(shards.flat_map(|shard| &shard.devices).flat_map(|device| device.get_actuators()));
+    node_ids.iter().filter(|(_, id)| ids.contains(id)).map(|(name, _)| name.clone()).collect()
+}
+
 pub struct Planner<'a> {
     pub base: &'a Plan,
     /// The shards of `base` whose predecessors no certificate needs any more.
     pub settled_shards: &'a BTreeSet<ShardId>,
+    /// The nodes of `base` that do not answer.
+    pub stopped_ids: &'a BTreeSet<NodeId>,
     pub table: &'a RootTable,
     /// The file with which the nodes run `base`, if it is known.
     pub former_table: Option<&'a RootTable>,
@@ -217,11 +229,14 @@ impl<'a> Planner<'a> {
         states.map(|(&loop_id, state)| (loop_id, state.clone())).collect()
     }
 
-    /// Gives each new shard the 4 replicas with the fewest shards.
+    /// Gives each new shard the 4 replicas with the fewest shards. It would not start on stopped ones, so those are last.
     fn assign_members(&self, drafts: &mut [Draft], replicas: &Replicas) {
         let mut loads = replicas.count_loads(drafts.iter().flat_map(|draft| &draft.replicas));
         for draft in drafts.iter_mut().filter(|draft| draft.replicas.is_empty()) {
-            draft.replicas = replicas.sort_by_load(&loads)[..REPLICA_COUNT].to_vec();
+            let mut preferred_ids = replicas.sort_by_load(&loads);
+            draft.replicas.clone_from(&preferred_ids);
+            preferred_ids.sort_by_key(|id| self.stopped_ids.contains(id));
+            draft.replicas.retain(|id| preferred_ids[..REPLICA_COUNT].contains(id));
             draft.replicas.iter().for_each(|&id| *loads.entry(id).or_default() += 1);
         }
     }
@@ -266,7 +281,14 @@ impl<'a> Planner<'a> {
 
     /// Returns the loops that start in an operator's trip. A new loop does if it has the name or the actuator node of a removed
     /// one, because the equipment's former state is unknown.
-    fn list_initial_trips(&self, sites: &Sites, shards: &[Shard]) -> BTreeSet<LoopId> {
+    fn list_initial_trips(
+        &self,
+        sites: &Sites,
+        shards: &[Shard],
+        node_ids: &BTreeMap<String, NodeId>,
+    ) -> BTreeSet<LoopId> {
+        let returning_ids =
+            BTreeSet::from_iter(self.base.lineage.removed_actuators.iter().filter_map(|it| node_ids.get(it)));
         let (removed_names, mut former_sites) = (self.list_removed_names(sites), HashMap::new());
         for Descriptor { shard, sites, .. } in &self.base.descriptors {
             for (device, name) in shard.devices.iter().filter_map(|it| Some((it, sites.find_name(it.loops.start)?))) {
@@ -278,6 +300,7 @@ impl<'a> Planner<'a> {
         for device in shards.iter().flat_map(|shard| &shard.devices) {
             let is_successor = |name: LoopName| {
                 removed_names.as_ref().is_none_or(|names| names.contains(&name.to_string()))
+                    || device.get_actuators().any(|id| returning_ids.contains(&id))
                     || device
                         .get_actuators()
                         .filter_map(|id| former_sites.get(&id))
@@ -287,6 +310,16 @@ impl<'a> Planner<'a> {
             loops.extend(new_loops.filter(|&loop_id| sites.find_name(loop_id).is_some_and(is_successor)));
         }
         loops
+    }
+
+    /// `shards` and `node_ids` are those of the new plan.
+    fn create_lineage(&self, shards: &[Shard], node_ids: &BTreeMap<String, NodeId>) -> Lineage {
+        let mut lineage = self.base.extend_lineage();
+        let former_shards = self.base.descriptors.iter().map(|descriptor| &descriptor.shard);
+        lineage.removed_actuators.extend(list_actuator_names(former_shards, &self.base.node_ids));
+        lineage.removed_actuators = &lineage.removed_actuators - &list_actuator_names(shards.iter(), node_ids);
+        lineage.operator_hashes = self.table.operator.iter().map(Operator::compute_hash).collect();
+        lineage
     }
 
     /// Returns every name that a loop of the base has or has had, with the id of that loop.
@@ -323,7 +356,8 @@ impl<'a> Planner<'a> {
         let is_idle = |id: &NodeId| shards.iter().all(|shard| !shard.replicas.contains(id));
         let is_rebalancing =
             self.base.is_rebalancing || self.options.rebalances || replicas.staying_ids.iter().any(is_idle);
-        let initial_trips = self.list_initial_trips(&sites, &shards);
+        let initial_trips = self.list_initial_trips(&sites, &shards, &node_ids);
+        let lineage = self.create_lineage(&shards, &node_ids);
 
         let create_descriptor = |(shard, draft): (Shard, Draft)| {
             let (sites, program) = (sites.select_loops(shard.loops.clone()), self.program.clone());
@@ -376,6 +410,7 @@ impl<'a> Planner<'a> {
             parameters_hash,
             removed_names,
             former_names,
+            lineage,
             descriptors,
         };
         plan.is_rebalancing &= !replicas.list_rounds(&plan).is_empty();

@@ -42,6 +42,8 @@ const PLANNED_SITE_KEYS: [&str; 10] = [
     "actuator",
 ];
 const RECORDING_BUDGET_KEY: &str = "recording_budget_mib";
+/// The top-level keys that every kind of node applies while running, or does not use.
+const COMMON_RELOADABLE_KEYS: [&str; 2] = ["telemetry", "operator"];
 /// Longer values are keys or hashes, whose start identifies them.
 const SHOWN_LENGTH_MAX: usize = 40;
 
@@ -306,11 +308,20 @@ impl SettingsFile {
             .map(String::from))
     }
 
+    /// True if `other` has the same values of the top-level keys that a replica takes from a reload.
+    pub fn has_same_reloadable_settings(&self, other: &Self) -> bool {
+        let mut keys = list_reloadable_keys(NodeKind::Replica)
+            .iter()
+            .chain(&COMMON_RELOADABLE_KEYS)
+            .chain([&RECORDING_BUDGET_KEY]);
+        keys.all(|&key| self.root.get(key) == other.root.get(key))
+    }
+
     /// Returns the text of this version, with those settings of `revision` that `node` can apply while it runs.
     pub fn merge_reloadable_settings(&self, revision: &Self, node: &NodeConfiguration) -> Result<String> {
         let mut root = self.root.clone();
         copy_keys(&revision.root, &mut root, list_reloadable_keys(node.kind));
-        copy_keys(&revision.root, &mut root, &["telemetry", "operator"]);
+        copy_keys(&revision.root, &mut root, &COMMON_RELOADABLE_KEYS);
         // Only turning the recording on or off needs a restart.
         if self.get_recording_budget_mib() > 0 && revision.get_recording_budget_mib() > 0 {
             copy_keys(&revision.root, &mut root, &[RECORDING_BUDGET_KEY]);

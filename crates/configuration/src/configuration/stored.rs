@@ -1,14 +1,36 @@
 //! The file `applied.toml` in a node's data directory: the newest configuration that the node has run or received.
 
 use super::file::{NodeTable, RootTable};
-use super::nodes::NodeConfiguration;
+use super::nodes::{NodeConfiguration, list_nodes};
 use super::plan::{AppliedTable, Plan, has_initial_table};
 use super::{Configuration, read_text};
 use anyhow::{Context, Result, bail, ensure};
-use quorumloop_node::{create_directory_durably, write_atomically};
+use quorumloop_engine::hash_state;
+use quorumloop_node::{CheckpointFile, create_directory_durably, write_atomically};
 use quorumloop_wire::{ClusterId, PublicKey};
 use std::borrow::Cow;
 use std::path::{Path, PathBuf};
+
+/// Starts the last line of a node's copy. No signature covers the keys and addresses in it, so only this shows their damage.
+const CHECKSUM_PREFIX: &str = "\n# checksum ";
+
+fn append_checksum(text: &str) -> String {
+    format!("{text}{CHECKSUM_PREFIX}{:016x}\n", hash_state(text.as_bytes()))
+}
+
+/// Returns the node's copy without its checksum, unless it is missing or damaged. Earlier releases wrote no checksum.
+pub fn read_stored_text(data_directory: &Path) -> Option<String> {
+    let contents = read_text(&AppliedFile::get_path(data_directory)).ok()?;
+    match contents.rsplit_once(CHECKSUM_PREFIX).filter(|(_, checksum)| checksum.lines().count() <= 1) {
+        Some((text, _)) => (append_checksum(text) == contents).then(|| text.into()),
+        None => Some(contents),
+    }
+}
+
+/// True if both paths name one directory.
+pub(crate) fn is_same_directory(left: &Path, right: &Path) -> bool {
+    left == right || left.canonicalize().is_ok_and(|left| right.canonicalize().is_ok_and(|right| left == right))
+}
 
 /// A configuration file that has the table `applied`.
 #[derive(Clone)]
@@ -18,8 +40,8 @@ pub struct AppliedFile {
     pub table: AppliedTable,
     pub cluster_id: ClusterId,
     pub operator_public_key: PublicKey,
-    /// It names a `controller_library`.
-    pub has_library: bool,
+    /// As the file gives it.
+    pub controller_library: Option<PathBuf>,
 }
 
 impl AppliedFile {
@@ -33,7 +55,6 @@ impl AppliedFile {
     pub fn parse_text(text: &str) -> Result<Option<Self>> {
         let RootTable { applied, cluster_id, operator_public_key, controller_library, .. } =
             RootTable::parse_text(text)?;
-        let has_library = controller_library.is_some();
         let create_file = |table: AppliedTable| {
             Ok(Self {
                 text: text.into(),
@@ -41,7 +62,7 @@ impl AppliedFile {
                 table,
                 cluster_id,
                 operator_public_key,
-                has_library,
+                controller_library,
             })
         };
         applied.map(create_file).transpose()
@@ -49,15 +70,26 @@ impl AppliedFile {
 
     /// A damaged copy counts as none. The checkpoint file has the generation too.
     pub fn read_from_directory(data_directory: &Path, cluster_id: &ClusterId) -> Option<Self> {
-        let file = Self::parse_text(&read_text(&Self::get_path(data_directory)).ok()?).ok()??;
+        let file = Self::parse_text(&read_stored_text(data_directory)?).ok()??;
         (file.cluster_id == *cluster_id).then_some(file)
     }
 
+    /// True if the node's copy is this file, and has a checksum.
+    pub fn is_in_directory(&self, data_directory: &Path) -> bool {
+        read_text(&Self::get_path(data_directory)).is_ok_and(|contents| contents == append_checksum(&self.text))
+    }
+
     pub fn write_to_directory(&self, data_directory: &Path) -> Result<()> {
-        let path = Self::get_path(data_directory);
+        let (path, contents) = (Self::get_path(data_directory), append_checksum(&self.text));
         let result =
-            create_directory_durably(data_directory).and_then(|()| write_atomically(&path, self.text.as_bytes()));
+            create_directory_durably(data_directory).and_then(|()| write_atomically(&path, contents.as_bytes()));
         result.with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Returns the settings of the node `name`, which need no controller. Its id is not that of the plan.
+    pub fn parse_node(&self, name: &str) -> Result<NodeConfiguration> {
+        let node = list_nodes(&RootTable::parse_text(&self.text)?)?.into_iter().find(|node| node.name == name);
+        node.with_context(|| format!("the file lacks node {name}"))
     }
 
     /// True if the plan has `node`, and the file gives it the same key and address.
@@ -86,6 +118,29 @@ impl AppliedFile {
     }
 }
 
+/// Earlier releases ran in `stored_directory`, which the copy in `data_directory` names, so either can have the newest state.
+fn check_single_directory(data_directory: &Path, stored_directory: &Path) -> Result<()> {
+    let has_state =
+        AppliedFile::get_path(stored_directory).exists() || CheckpointFile::get_path(stored_directory).exists();
+    ensure!(
+        !has_state || is_same_directory(data_directory, stored_directory),
+        "both {} and {} are data directories of this node. Set data_directory to the one in which it has run last, and rename \
+         the other",
+        data_directory.display(),
+        stored_directory.display()
+    );
+    Ok(())
+}
+
+fn replace_data_directory(text: &str, directory: Option<&Path>) -> Result<String> {
+    let mut document: toml_edit::DocumentMut = text.parse()?;
+    match directory {
+        Some(directory) => document["data_directory"] = toml_edit::value(&*directory.to_string_lossy()),
+        None => _ = document.remove("data_directory"),
+    }
+    Ok(document.to_string())
+}
+
 /// Returns the text with which the node `name` runs: that of the file `path`, unless the node has stored a later generation.
 pub fn select_node_text(path: &Path, name: &str, data_directory: Option<&Path>) -> Result<String> {
     select_node_table(path, name, data_directory).map(|(text, _)| text)
@@ -96,9 +151,10 @@ pub(super) fn select_node_table(path: &Path, name: &str, data_directory: Option<
     let text = read_text(path)?;
     let select_text = || {
         let table = RootTable::parse_text(&text)?;
+        let has_own_directory = data_directory.is_some();
         let data_directory = data_directory.map_or_else(|| table.get_data_directory(path).join(name), Into::into);
         // A rejoin waits for this, so the usual cases parse no more.
-        let stored_text = read_text(&AppliedFile::get_path(&data_directory)).unwrap_or_default();
+        let stored_text = read_stored_text(&data_directory).unwrap_or_default();
         if stored_text == text || table.applied.is_none() && has_initial_table(&stored_text) {
             return Ok((text.clone(), table));
         }
@@ -113,7 +169,14 @@ pub(super) fn select_node_table(path: &Path, name: &str, data_directory: Option<
                     AppliedFile::get_path(&data_directory).display(),
                     stored.plan.generation
                 );
-                return RootTable::parse_text(&stored.text).map(|table| (stored.text, table));
+                let stored_table = RootTable::parse_text(&stored.text)?;
+                if has_own_directory || stored_table.data_directory == table.data_directory {
+                    return Ok((stored.text, stored_table));
+                }
+                // The node's state is where it has found this copy.
+                check_single_directory(&data_directory, &stored_table.get_data_directory(path).join(name))?;
+                let text = replace_data_directory(&stored.text, table.data_directory.as_deref())?;
+                return RootTable::parse_text(&text).map(|table| (text, table));
             }
             // The operator's key may have been replaced since.
             (Some(file), Some(stored)) if stored.plan.generation == generation => file.check_succession(&stored)?,
@@ -132,7 +195,7 @@ impl Configuration {
     /// select its devices by that id.
     pub(super) fn check_loop_ids(&self, data_directory: &Path) -> Result<()> {
         let path = AppliedFile::get_path(data_directory);
-        let stored_text = read_text(&path).unwrap_or_default();
+        let stored_text = read_stored_text(data_directory).unwrap_or_default();
         if self.plan.generation > 0 || stored_text.starts_with(self.text.trim_end()) {
             return Ok(());
         }

@@ -164,8 +164,10 @@ fn neither_an_older_configuration_nor_an_older_checkpoint_file_undoes_a_change()
     deployment.edit_configuration("loop_count = 1", "loop_count = 2");
     deployment.apply_file(&ApplyOptions::default()).unwrap();
     deployment.start_replica("replica0").unwrap();
+    let bytes = fs::read(&path).unwrap();
     fs::write(&path, former_bytes).unwrap();
     deployment.expect_refusal("replica0", "it is a copy from generation 0");
+    fs::write(&path, bytes).unwrap();
     deployment.configuration = former_configuration;
     deployment.expect_refusal("replica0", "has run generation 1 of the configuration, and the file is of generation 0");
 }

@@ -145,7 +145,9 @@ impl Program {
         has_same_fields: bool,
     ) -> Result<CommandState, ConversionError> {
         if conversion.retention == Some(Retention::Nothing) && !commands.is_tripped {
-            return Ok(CommandState { trip_count: commands.trip_count, ..CommandState::default() });
+            // Without `has_had_command` the loop would count as being commissioned, and skip a reconnection delay.
+            let CommandState { trip_count, has_had_command, .. } = commands;
+            return Ok(CommandState { trip_count, has_had_command, ..CommandState::default() });
         }
         let is_latching = |target: &Target| {
             let values = self.get_profile(conversion.loop_id).clamp_command(&target.values);

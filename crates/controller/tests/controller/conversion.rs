@@ -155,6 +155,13 @@ fn a_command_keeps_its_times_under_another_period() {
 }
 
 #[test]
+fn a_loop_that_keeps_nothing_has_still_had_a_command() {
+    let (program, state) = convert_state(REORDERED, PERIOD_NS, Some(Retention::Nothing)).unwrap();
+    let commands = program.get_command_state(&state);
+    assert!(commands.has_had_command && commands.started.is_empty());
+}
+
+#[test]
 fn an_operators_trip_outlasts_a_conversion_that_keeps_nothing_else() {
     let [stored_program, program] = [REGULATOR, REORDERED].map(|regulator| Program::new(regulator).unwrap());
     let [stored, state] = &mut [(); 2].map(|()| vec![0; program.get_state_size()]);

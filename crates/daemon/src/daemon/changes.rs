@@ -1,14 +1,16 @@
 //! Takes a running node to another generation of the configuration, or says why that needs a restart.
 
 use super::running_node::{Exit, RunningNode};
+use super::start_checks::{check_configuration, check_host, check_metrics_address};
 use crate::preflight::probe::start_responder;
 use anyhow::{Context, Result, bail, ensure};
-use quorumloop_configuration::apply::{ChangeAction, Transition};
+use quorumloop_configuration::apply::{ChangeAction, Transition, hash_file};
 use quorumloop_configuration::settings::SettingsFile;
 use quorumloop_configuration::stored::AppliedFile;
 use quorumloop_configuration::{Configuration, NodeKind};
 use quorumloop_engine::{Shard, Worker};
 use quorumloop_node::{SystemHost, delete_join_certificates, open_successor};
+use quorumloop_wire::NodeId;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, channel, sync_channel};
@@ -61,7 +63,7 @@ impl RunningNode<'_> {
         let controller = &file.plan.get_program().controller;
         let registration = self.reloader.registry.get(&controller.name);
         ensure!(
-            file.has_library
+            file.controller_library.is_some()
                 || registration.is_ok_and(|it| it.program.get_identity() == *controller)
                 || is_program_replaced(),
             "its program lacks the controller {controller}: install the new program on its host"
@@ -87,21 +89,66 @@ impl RunningNode<'_> {
         Ok(())
     }
 
+    /// Fails if a restart would not find the library of `file`. `apply` compares a new library with its own.
+    fn check_library(&self, file: &AppliedFile) -> Result<()> {
+        let old = &self.peers.configuration;
+        let Some(path) = file.controller_library.as_ref().map(|it| old.get_directory().join(it)) else { return Ok(()) };
+        let hash = hash_file(&path).context("install the controller_library on its host")?;
+        let is_loaded = old.controller_library.as_ref() == Some(&path)
+            && file.plan.get_program().controller == old.plan.get_program().controller;
+        ensure!(
+            !is_loaded || self.reloader.library_hash == Some(hash),
+            "{} has changed since its start: restore that file, or install the library under a new name",
+            path.display()
+        );
+        Ok(())
+    }
+
+    /// `next` is `None` if the node cannot parse the file without its controller.
+    fn check_start(&self, file: &AppliedFile, next: Option<&Configuration>) -> Result<()> {
+        let old = &self.peers.configuration;
+        let node = old.get_node(self.peers.node_id);
+        let new_node = &file.parse_node(&node.name)?;
+        ensure!(new_node.kind == node.kind, "it runs as a {}, and the file has it as a {}", node.kind, new_node.kind);
+        check_host(new_node)?;
+        check_metrics_address(node, new_node)?;
+        // The installed program has devices of its own.
+        if !is_program_replaced() {
+            self.program_checks.device_checks.iter().try_for_each(|check| check(new_node))?;
+        }
+        let Some(next) = next else { return Ok(()) };
+        if new_node.list_addresses().eq(node.list_addresses()) && file.plan.node_ids[&node.name] == node.id {
+            self.check_ports(next)?;
+        }
+        self.program_checks.change_checks.iter().try_for_each(|check| check(old, next))
+    }
+
     /// Fails if the node would not start with `file`, as far as it can tell.
     fn plan_change(&self, file: &AppliedFile) -> Result<Change> {
         let old = &self.peers.configuration;
         let node = old.get_node(self.peers.node_id);
         let Some(&node_id) = file.plan.node_ids.get(&node.name) else { return Ok(Change::Stop) };
-        if file.plan.get_program().controller != old.plan.get_program().controller {
-            return self.check_controller(file).map(|()| Change::Restart("the controller changes".into()));
+        let change = if file.plan.get_program().controller == old.plan.get_program().controller {
+            let new = old.parse_revision(&file.text)?;
+            new.check_descriptors()?;
+            check_configuration(&new, node.kind)?;
+            self.check_start(file, Some(&new))?;
+            self.select_change(new, node_id)?
+        } else {
+            self.check_controller(file)?;
+            self.check_start(file, Configuration::parse_without_controller(&file.text, &old.path).ok().as_ref())?;
+            Change::Restart("the controller changes".into())
+        };
+        if matches!(change, Change::Restart(_)) {
+            self.check_library(file)?;
         }
-        let new = old.parse_revision(&file.text)?;
-        new.check_descriptors()?;
-        let new_node = new.get_node(node_id);
-        ensure!(new_node.kind == node.kind, "it runs as a {}, and the file has it as a {}", node.kind, new_node.kind);
-        if new_node.list_addresses().eq(node.list_addresses()) && node_id == node.id {
-            self.check_ports(&new)?;
-        }
+        Ok(change)
+    }
+
+    /// Decides whether the node can take `new`, in which it has `node_id`, while it runs.
+    fn select_change(&self, new: Configuration, node_id: NodeId) -> Result<Change> {
+        let old = &self.peers.configuration;
+        let node = old.get_node(self.peers.node_id);
         let list_names = |configuration: &Configuration| {
             let loops = configuration.cluster.get_shards_of(node.id).flat_map(Shard::get_active_loops);
             Vec::from_iter(loops.map(|loop_id| (loop_id, configuration.get_loop_name(loop_id).to_string())))

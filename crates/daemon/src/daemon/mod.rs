@@ -14,6 +14,7 @@ mod failure;
 mod handover;
 mod last_run;
 mod network_monitor;
+mod options;
 mod orderly_stop;
 mod partner;
 mod peers;
@@ -22,6 +23,8 @@ mod reload;
 mod roles;
 mod running_node;
 mod scheduling;
+mod start_checks;
+mod startup_file;
 mod state_claims;
 mod stored_state;
 mod supervisor;
@@ -31,6 +34,7 @@ mod write_monitor;
 
 pub use device_health::{DeviceHealth, DeviceReporter};
 pub use failure::{DeviceSettingsError, StartCancelled, TransientError};
+pub use options::DaemonOptions;
 pub(crate) use scheduling::plan_workers;
 
 use crate::metrics::{format_metrics, serve_metrics};
@@ -41,6 +45,7 @@ use clock_monitor::ClockMonitor;
 use directory_lock::DirectoryLock;
 use failure::{classify_read_error, classify_startup_error, classify_system_error};
 use last_run::RunLog;
+use parking_lot::Mutex;
 use peers::{Peers, resolve_own_address};
 use quorumloop_alarm::AlarmKind;
 use quorumloop_client::dispatch::list_commands;
@@ -58,8 +63,8 @@ use quorumloop_engine::{
 };
 use quorumloop_migration::ReleaseContext;
 use quorumloop_node::{
-    AppliedPeriods, NodeSettings, OpenNode, RecordRings, Scheduling, SimulatedActuator, SimulatedSensors, check_cores,
-    count_cores, lock_memory, read_system_clock, reserve_descriptors,
+    AppliedPeriods, NodeSettings, OpenNode, RecordRings, Scheduling, SimulatedActuator, SimulatedSensors, count_cores,
+    lock_memory, read_system_clock, reserve_descriptors,
 };
 use quorumloop_recorder::list_version_1_layouts;
 use quorumloop_wire::{LoopId, Time};
@@ -67,6 +72,7 @@ use reload::Reloader;
 use roles::Role;
 use running_node::{Exit, RunningNode};
 use serde::de::DeserializeOwned;
+use start_checks::ProgramChecks;
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -76,17 +82,11 @@ use stored_state::StoredStateSummary;
 use supervisor::{Signals, supervise_node};
 use telemetry::Telemetry;
 
-/// Selects the node that [`Daemon::open`] opens, and its files.
-#[derive(Clone, Debug)]
-pub struct DaemonOptions {
-    /// The deployment's configuration file.
-    pub configuration_path: PathBuf,
-    /// The node's name in that file.
-    pub name: String,
-    /// By default `keys/NAME.key` beside the configuration file.
-    pub key_path: Option<PathBuf>,
-    /// By default `NAME` in the configuration's `data_directory`.
-    pub data_directory: Option<PathBuf>,
+fn parse_device_table<Settings: DeserializeOwned>(node: &NodeConfiguration) -> Result<Settings> {
+    node.device.clone().unwrap_or_default().try_into().map_err(|error| {
+        let message = error.to_string().trim_end().replace('\n', " ");
+        anyhow!("the table `device` of {}: {message}", node.name)
+    })
 }
 
 /// A node that holds its key and its ports. One of the `run_` methods then runs it until SIGTERM or SIGINT.
@@ -113,6 +113,7 @@ pub struct Daemon {
     is_simulated: bool,
     allows_loop_changes: bool,
     followed_table: Option<running_node::FollowedTable>,
+    program_checks: Mutex<ProgramChecks>,
     is_restart_requested: Arc<AtomicBool>,
     responder: Responder,
     applied_periods: Option<(AppliedPeriods, Node)>,
@@ -123,31 +124,21 @@ impl Daemon {
     pub fn open(options: &DaemonOptions, kind: NodeKind, registry: &Registry) -> Result<Self> {
         reserve_descriptors();
         let (signals, created_at, opened_at) = (Signals::catch_signals()?, read_system_clock().now, Instant::now());
-        let configuration = Arc::new(
-            Configuration::read_file_for_node(
-                &options.configuration_path,
-                registry,
-                &options.name,
-                options.data_directory.as_deref(),
-            )
-            .map_err(classify_read_error)?,
-        );
-        configuration.check_shard_sizes()?;
+        let configuration = Arc::new(startup_file::read_configuration(options, registry, || signals.is_stopping())?);
         let node = configuration.get_node_by_name(&options.name)?.clone();
         ensure!(node.kind == kind, "{} is not a node of the kind {kind}: use the command `{}`", node.name, node.kind);
+        start_checks::check_configuration(&configuration, kind)?;
         // Before the key is read and threads start, so that step processes get neither the key nor a held lock.
         configuration.cluster.program.start_zygote().map_err(classify_system_error)?;
-        if kind == NodeKind::Actuator {
-            configuration.check_trips()?;
-        } else if kind == NodeKind::Replica {
+        if kind == NodeKind::Replica {
             quorumloop_controller::start_fork_server().map_err(classify_system_error)?;
             configuration.check_loops()?;
         }
         let key_path = options.key_path.clone().unwrap_or(get_key_path(&configuration.get_directory(), &node.name));
         let secret_key = &read_key_file(&key_path, &node.name, &node.public_key).map_err(classify_read_error)?;
         let memory_lock = lock_memory();
-        check_cores(&node.cores).with_context(|| format!("cores of {}", node.name))?;
-        let data_directory = &options.data_directory.clone().unwrap_or(configuration.data_directory.join(&node.name));
+        start_checks::check_host(&node)?;
+        let data_directory = &options.get_data_directory(&configuration);
         let directory_lock = DirectoryLock::lock_directory(data_directory)?;
         let peers = Peers::resolve_addresses(&configuration, &node, data_directory, || signals.is_stopping())?;
         let own_addresses = peers.list_node_addresses(node.id);
@@ -201,6 +192,7 @@ impl Daemon {
             is_simulated: false,
             allows_loop_changes: false,
             followed_table: None,
+            program_checks: Mutex::default(),
             is_restart_requested: Arc::default(),
             responder,
             applied_periods: None,
@@ -243,6 +235,13 @@ impl Daemon {
         self.followed_table = Some(running_node::FollowedTable { key, check_change: Box::new(check_change) });
     }
 
+    /// Makes the node refuse each later file for which `check` fails, because it could not start with that. `check` gets the
+    /// running configuration and the next one, which has a placeholder for a controller that the node has not loaded.
+    #[doc(hidden)]
+    pub fn add_start_check(&mut self, check: impl Fn(&Configuration, &Configuration) -> Result<()> + Send + 'static) {
+        self.program_checks.get_mut().change_checks.push(Box::new(check));
+    }
+
     /// Returns a function that tells whether a `run_` method has returned because `quorumloop apply` restarts the node. The
     /// program should then execute itself again, unless a service manager does that.
     pub fn create_restart_reader(&self) -> impl Fn() -> bool + use<> {
@@ -256,20 +255,18 @@ impl Daemon {
         move || current_configuration.lock().clone()
     }
 
-    /// Converts the node's table `device`, which is empty if the configuration has none.
+    /// Converts the node's table `device`, which is empty if the configuration has none. From then on the node refuses an
+    /// `apply` of a table that does not convert.
     pub fn parse_device_settings<Settings: DeserializeOwned>(&self) -> Result<Settings, DeviceSettingsError> {
-        self.node.device.clone().unwrap_or_default().try_into().map_err(|error| {
-            let message = error.to_string().trim_end().replace('\n', " ");
-            DeviceSettingsError(anyhow!("the table `device` of {}: {message}", self.node.name))
-        })
+        let settings = parse_device_table(&self.node).map_err(DeviceSettingsError)?;
+        self.program_checks.lock().device_checks.push(|node| parse_device_table::<Settings>(node).map(drop));
+        Ok(settings)
     }
 
-    /// A node whose configuration describes real devices must not silently run the simulated plant.
     fn select_simulation(&mut self) -> Result<(), DeviceSettingsError> {
         (self.is_simulated, self.allows_loop_changes) = (true, true);
-        let Some(_) = self.node.device else { return Ok(()) };
-        let name = &self.node.name;
-        Err(DeviceSettingsError(anyhow!("{name} has a table `device`, but this program has only the simulated plant")))
+        self.program_checks.get_mut().device_checks.push(start_checks::check_simulated_node);
+        start_checks::check_simulated_node(&self.node).map_err(DeviceSettingsError)
     }
 
     /// Runs a replica node.
@@ -386,7 +383,9 @@ impl Daemon {
             let (host, configuration, observer) =
                 (current_host.clone(), configuration.clone(), telemetry.observer.clone());
             presence_file::start_thread(&data_directory, telemetry.observer.clone()).map_err(classify_system_error)?;
+            let (store, running) = (self.reloader.store.clone(), configuration.clone());
             let context = ServiceContext {
+                has_deferred_conversion: Arc::new(move || store.has_deferred_conversion(&running.lock().plan)),
                 data_directory,
                 read_node: Arc::new(move || host.get_host().get_node().clone()),
                 read_configuration: Arc::new(move || configuration.lock().clone()),
@@ -448,6 +447,7 @@ impl Daemon {
             device_kind,
             allows_loop_changes: self.allows_loop_changes,
             followed_table: self.followed_table,
+            program_checks: self.program_checks.into_inner(),
             started_at: Instant::now(),
             trim_at: None,
             exit: None,

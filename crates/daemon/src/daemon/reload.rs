@@ -8,7 +8,7 @@ use quorumloop_alarm::AlarmKind;
 use quorumloop_configuration::apply::{ConfigurationStore, hash_file};
 use quorumloop_configuration::read_text;
 use quorumloop_configuration::settings::{Difference, SettingsFile};
-use quorumloop_configuration::stored::{AppliedFile, select_node_text};
+use quorumloop_configuration::stored::{AppliedFile, read_stored_text, select_node_text};
 use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
 use quorumloop_controller::Registry;
 use quorumloop_node::{SAVE_DURATION_MAX, SystemHost, write_with_timeout};
@@ -23,7 +23,7 @@ pub struct Reloader {
     pub registry: Registry,
     pub current_configuration: Arc<Mutex<Arc<Configuration>>>,
     /// Of the file at the path of `controller_library` when the node started.
-    library_hash: Option<u64>,
+    pub library_hash: Option<u64>,
     /// Of the configuration file at the start, or at the last reload that used it.
     file_hash: Mutex<Option<u64>>,
     pub data_directory: PathBuf,
@@ -50,16 +50,15 @@ impl Reloader {
             library_hash: hash_library(configuration),
             file_hash: hash_file(&configuration.path).ok().into(),
             data_directory: data_directory.into(),
-            store: ConfigurationStore::new(configuration, data_directory).into(),
+            store: ConfigurationStore::new(configuration, &node.name, data_directory).into(),
         }
     }
 
     /// Keeps the node from returning to an earlier generation. A failing disk does not stop the node.
     pub fn store_configuration(&self, configuration: &Arc<Configuration>) {
-        // A rejoin waits only for a file that can differ from the stored one in its generation.
-        let stored_path = AppliedFile::get_path(&self.data_directory);
-        let is_stored = || std::fs::read(stored_path).is_ok_and(|bytes| bytes == configuration.text.as_bytes());
-        let needs_write = configuration.plan.generation > 0 && !is_stored();
+        // A rejoin does not wait for the disk, because a replica that lacks the file takes it from its peers.
+        let is_stored = || read_stored_text(&self.data_directory).is_some_and(|text| text == configuration.text);
+        let needs_write = self.node.kind != NodeKind::Replica && configuration.plan.generation > 0 && !is_stored();
         let timeout = if needs_write { SAVE_DURATION_MAX } else { Duration::ZERO };
         let (store, configuration) = (self.store.clone(), configuration.clone());
         _ = write_with_timeout(timeout, move || {
@@ -70,14 +69,18 @@ impl Reloader {
         });
     }
 
-    /// Returns the file with which the node would start, if that is of a later generation than `running` and on the disk.
-    pub fn store_later_file(&self, running: &Configuration) -> Option<AppliedFile> {
+    /// Returns the host's file if it is of a later generation than any that the node has. A stored one waits for its `apply`.
+    pub fn find_later_file(&self, running: &Configuration) -> Option<AppliedFile> {
         let text = select_node_text(&running.path, &self.node.name, Some(&self.data_directory)).ok()?;
         let file = AppliedFile::parse_text(&text).ok()??;
-        let is_later = file.cluster_id == running.cluster.id && file.plan.generation > running.plan.generation;
-        let (store, stored_file) = (self.store.clone(), is_later.then(|| file.clone())?);
-        let store_file = move || store.store_file(stored_file).map_err(std::io::Error::other);
-        write_with_timeout(SAVE_DURATION_MAX, store_file).ok().map(|()| file)
+        let stored = AppliedFile::read_from_directory(&self.data_directory, &running.cluster.id);
+        let generation = running.plan.generation.max(stored.map_or(0, |stored| stored.plan.generation));
+        (file.cluster_id == running.cluster.id && file.plan.generation > generation).then_some(file)
+    }
+
+    pub fn store_later_file(&self, file: AppliedFile) -> Result<()> {
+        let store = self.store.clone();
+        Ok(write_with_timeout(SAVE_DURATION_MAX, move || store.store_file(file).map_err(std::io::Error::other))?)
     }
 
     pub fn reload_configuration(&self, host: &SystemHost, peers: &mut Peers, telemetry: &Telemetry) {
@@ -100,17 +103,20 @@ impl Reloader {
         telemetry.observer.set_alarm(AlarmKind::ReloadIncomplete, cause);
     }
 
-    /// Refuses an edit of the file `path` if the node runs `text` from its data directory instead. It may revoke a key.
-    fn check_file_is_used(&self, path: &Path, text: &str) -> Result<()> {
+    /// Returns the host's file, or `None` if the node ignores that because it has a later generation. It then refuses an edit,
+    /// which may revoke a key.
+    fn read_used_file(&self, path: &Path) -> Result<Option<String>> {
         let (file_hash, mut known_hash) = (hash_file(path).ok(), self.file_hash.lock());
-        let is_stored = || read_text(&AppliedFile::get_path(&self.data_directory)).is_ok_and(|stored| stored == text);
+        let text = select_node_text(path, &self.node.name, Some(&self.data_directory))?;
+        let is_ignored =
+            read_text(path)? != text && read_stored_text(&self.data_directory).is_some_and(|it| it == text);
         ensure!(
-            file_hash == *known_hash || read_text(path)? == text || !is_stored(),
+            file_hash == *known_hash || !is_ignored,
             "{} has changed, but this node has a later generation: copy the newest file to this host",
             path.display()
         );
         *known_hash = file_hash;
-        Ok(())
+        Ok((!is_ignored).then_some(text))
     }
 
     /// Gives the node of `host` the operator keys of `new`, and tells its checkpoint file of the keys that `replace_keys` replaces.
@@ -137,12 +143,19 @@ impl Reloader {
     fn apply_file(&self, host: &SystemHost, peers: &mut Peers, telemetry: &Telemetry) -> Result<Vec<String>> {
         let old = peers.configuration.clone();
         let old_file = SettingsFile::parse_text(&old.text)?;
-        let text = select_node_text(&old.path, &self.node.name, Some(&self.data_directory))?;
-        self.check_file_is_used(&old.path, &text)?;
+        let host_text = self.read_used_file(&old.path)?;
+        let text = host_text.clone().unwrap_or_else(|| old.text.clone());
+        let generation = AppliedFile::parse_text(&text)?.map_or(0, |file| file.plan.generation);
         let [new_id, old_id] = [old.validate_revision(&text, &self.registry)?, old.cluster.id].map(hex::encode);
         ensure!(
             new_id == old_id,
             "{} is of another cluster: cluster_id is {new_id}, expected {old_id}",
+            old.path.display()
+        );
+        // The disk has failed to store the running generation, and the keys of an earlier one may have been revoked since.
+        ensure!(
+            generation >= old.plan.generation,
+            "{} is of generation {generation}, but this node has a later generation: copy the newest file to this host",
             old.path.display()
         );
         let file = SettingsFile::parse_text(&text)?;
@@ -153,6 +166,9 @@ impl Reloader {
             |Difference { name, running, configured }| format!("{name} = {configured} (running: {running})");
         let mut unapplied: Vec<_> =
             running.list_differences(&configured).into_iter().map(describe_difference).collect();
+        if unapplied.is_empty() && generation > old.plan.generation {
+            unapplied.push(format!("generation {generation}"));
+        }
         let new = Arc::new(old.parse_revision(if unapplied.is_empty() { &text } else { &merged_text })?);
         if hash_library(&new) != self.library_hash {
             unapplied.push("the new contents of controller_library".into());
@@ -175,7 +191,7 @@ impl Reloader {
         peers.replace_configuration(new.clone());
         peers.refresh_addresses(host);
         telemetry.note_configuration(&new, running);
-        if unapplied.is_empty() {
+        if unapplied.is_empty() && host_text.is_some() {
             self.store_configuration(&new);
         }
         Ok(unapplied)

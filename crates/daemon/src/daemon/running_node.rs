@@ -3,10 +3,9 @@
 use super::peers::Peers;
 use super::reload::Reloader;
 use super::roles::Role;
+use super::start_checks::{ChangeCheck, ProgramChecks};
 use super::telemetry::Telemetry;
 use crate::preflight::probe::Responder;
-use anyhow::Result;
-use quorumloop_configuration::Configuration;
 use quorumloop_engine::DeviceKind;
 use quorumloop_node::Runtime;
 use std::time::Instant;
@@ -24,8 +23,6 @@ pub struct FollowedTable {
     pub check_change: Box<ChangeCheck>,
 }
 
-type ChangeCheck = dyn Fn(&Configuration, &Configuration) -> Result<()> + Send;
-
 /// The workers are dropped first.
 pub struct RunningNode<'a> {
     pub runtime: Runtime,
@@ -40,6 +37,7 @@ pub struct RunningNode<'a> {
     /// See [`Daemon::allow_loop_changes`](super::Daemon::allow_loop_changes).
     pub allows_loop_changes: bool,
     pub followed_table: Option<FollowedTable>,
+    pub program_checks: ProgramChecks,
     /// Of the node, or of its newest shard.
     pub started_at: Instant,
     /// When the memory of former generations and programs is given back to the kernel.

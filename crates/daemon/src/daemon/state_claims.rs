@@ -22,8 +22,9 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// A loop that has not started after this many periods is logged.
 const LOG_DELAY_PERIODS: Period = 256;
 
+/// Has the restore id of the replica that asks, if it has been restored. No state from before that restore counts.
 #[derive(Serialize, Deserialize)]
-struct ClaimRequest;
+struct ClaimRequest(Option<u64>);
 
 impl Request for ClaimRequest {
     const NAME: &'static str = "stored_loops";
@@ -99,10 +100,11 @@ impl Exchange {
         let (cluster, started_at) = (&self.node.cluster, Instant::now());
         let [interval, log_delay] = [REQUEST_INTERVAL_PERIODS, LOG_DELAY_PERIODS]
             .map(|count| Duration::from_nanos(cluster.settings.timing.get_tick(count) as u64));
+        let request = ClaimRequest(Some(cluster.get_sites().get_restore_id()).filter(|&id| id != 0));
         loop {
             let configuration = self.configuration.lock().clone();
             let Some(peer_node) = configuration.find_node(peer) else { return };
-            let response = send_request(&configuration, peer_node, &ClaimRequest, REQUEST_TIMEOUT);
+            let response = send_request(&configuration, peer_node, &request, REQUEST_TIMEOUT);
             let (is_answered, mut claims) = (response.is_ok(), self.claims.lock());
             let claim = claims.entry(peer).or_default();
             response.into_iter().for_each(|response| *claim = response);
@@ -131,8 +133,11 @@ pub fn start_exchange(
 ) -> std::io::Result<()> {
     let (loaded_loops, node) =
         (Claim::from_iter(stored.file.certificates.keys().copied()), host.get_host().get_node().clone());
-    handlers.add_handler(move |ClaimRequest| {
+    handlers.add_handler(move |ClaimRequest(restore_id)| {
         let own_node = host.get_host().get_node().clone();
+        if restore_id.is_some_and(|id| id != own_node.cluster.get_sites().get_restore_id()) {
+            return Ok(Claim::new());
+        }
         let has_state =
             |loop_id: &LoopId| loaded_loops.contains(loop_id) || own_node.start_conditions.is_settled(*loop_id);
         Ok(own_node.get_shards().flat_map(|shard| shard.loops.clone()).filter(has_state).collect())

@@ -7,7 +7,10 @@ use super::device_health::DeviceHealth;
 use super::network_monitor::NetworkMonitor;
 use super::running_node::RunningNode;
 use crate::observer::Observer;
+use anyhow::Result;
+use quorumloop_configuration::NodeKind;
 use quorumloop_configuration::apply::{ChangeAction, Transition};
+use quorumloop_configuration::stored::AppliedFile;
 use quorumloop_node::{SystemHost, read_system_clock, release_free_memory};
 use quorumloop_recorder::{Severity, get_start_duration};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -48,11 +51,24 @@ fn save_initial_starts(host: &SystemHost, Observer { lost_state, alarms, .. }: &
     }
 }
 
+/// A file that needs a restart is not stored, because the restart reads it from the host.
+fn run_later_file(node: &mut RunningNode, file: &AppliedFile) -> Result<()> {
+    if node.execute_change(file, ChangeAction::Check)? != Transition::Live {
+        return Ok(());
+    }
+    let running = &node.peers.configuration;
+    // `apply` has made this check, but not for what has been edited on the host since.
+    if running.get_node(node.peers.node_id).kind == NodeKind::Replica {
+        running.parse_revision(&file.text)?.check_loops()?;
+    }
+    node.reloader.store_later_file(file.clone())?;
+    node.execute_change(file, ChangeAction::Activate { allows_restart: false }).map(drop)
+}
+
 /// Takes the host's file if that is of a later generation which needs no restart, and then what a reload applies.
 fn reload_configuration(node: &mut RunningNode) {
-    if let Some(file) = node.reloader.store_later_file(&node.peers.configuration)
-        && node.execute_change(&file, ChangeAction::Check).is_ok_and(|transition| transition == Transition::Live)
-        && let Err(error) = node.execute_change(&file, ChangeAction::Activate { allows_restart: false })
+    if let Some(file) = node.reloader.find_later_file(&node.peers.configuration)
+        && let Err(error) = run_later_file(node, &file)
     {
         tracing::error!("cannot run generation {}: {error:#}", file.plan.generation);
     }

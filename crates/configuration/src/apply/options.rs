@@ -1,0 +1,40 @@
+//! What the operator tells `apply` besides the file, and the checks that other crates add.
+
+use super::member_changes::FaultLister;
+use crate::Configuration;
+use crate::configuration::revision::RevisionOptions;
+use anyhow::Result;
+use quorumloop_wire::{LoopId, SecretKey};
+use std::path::PathBuf;
+
+/// It gets the new configuration, the loops that have run before, and whether the controller or the period changes.
+pub type ParameterCheck = fn(&Configuration, &SecretKey, &[LoopId], bool) -> Result<()>;
+
+#[derive(Clone, Debug, Default)]
+pub struct ApplyOptions {
+    pub revision: RevisionOptions,
+    pub is_dry_run: bool,
+    pub allows_removal: bool,
+    /// Lets the running nodes that cannot take the change while they run stop and start again.
+    pub allows_restart: bool,
+    /// The nodes only store the file, and run it from their next start or the next call without this.
+    pub defers_activation: bool,
+    /// Plans from the nodes' generation even if the file is based on another.
+    pub supersedes: bool,
+    /// A file with the configuration that the nodes have.
+    pub base_path: Option<PathBuf>,
+    /// Makes the change a restore of the backup in this directory.
+    pub backup_directory: Option<PathBuf>,
+    /// By default `keys/operator.key` beside the configuration file.
+    pub key_path: Option<PathBuf>,
+    /// The removed replicas that never run again, so that no replacement waits for their acknowledgements.
+    pub lost_names: Vec<String>,
+    /// Each device node that does not answer has the present file or is stopped, so each shard may replace one more member.
+    pub has_updated_devices: bool,
+    /// Without it, a replacement relies on the members' own reports.
+    pub list_member_faults: Option<FaultLister>,
+    /// Fails if running loops would refuse the file's parameters. The client crate depends on this one.
+    pub check_parameters: Option<ParameterCheck>,
+    /// Validates the tables of the gateways, whose crates depend on this one.
+    pub check_gateways: Option<fn(&Configuration) -> Result<()>>,
+}
