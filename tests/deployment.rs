@@ -3,6 +3,8 @@
 #[cfg(target_arch = "x86_64")]
 #[path = "deployment/actuator_restarts.rs"]
 mod actuator_restarts;
+#[path = "deployment/audit_faults.rs"]
+mod audit_faults;
 #[path = "deployment/backups.rs"]
 mod backups;
 #[path = "deployment/changes.rs"]

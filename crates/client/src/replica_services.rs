@@ -30,7 +30,7 @@ impl ReplicaServices {
 pub fn start_replica_services(handlers: &mut Handlers, context: &ServiceContext) -> Result<ReplicaServices> {
     (context.read_node)().command_mailbox.set_signers((context.read_configuration)().operators.list_signer_ids());
     let artifacts = crate::artifacts::start_service(handlers, context)?;
-    let audit = AuditRecorder::start_service(handlers, context)?;
+    let audit = AuditRecorder::start_service(handlers, context, artifacts.clone())?;
     let services = ReplicaServices { artifacts: artifacts.clone(), audit_repair: audit.repair.clone() };
     crate::dispatch::add_handlers(handlers, context, artifacts, audit);
     Ok(services)

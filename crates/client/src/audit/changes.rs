@@ -82,9 +82,9 @@ impl ConfigurationSummary {
         // Only the main key signs a generation.
         let key = if previous.0.get(GENERATION) == self.0.get(GENERATION) { "" } else { OPERATOR_NAME };
         (!items.is_empty()).then(|| Record {
-            receipt_id: None,
             time,
             id: hash_state(format!("{:?}", self.0).as_bytes()),
+            receipt_id: None,
             key: key.into(),
             action: format!("change the configuration: {}", items.join("; ")),
             loops: Vec::new(),

@@ -4,15 +4,21 @@
 //! only one replica reports. An actuator node keeps a [`DeviceLog`] there.
 
 mod changes;
+mod checksums;
 mod device_log;
 mod files;
 mod merging;
+mod open_commands;
+mod reading;
 mod record;
+mod recovery;
 mod repair;
 mod service;
 
 pub use device_log::DeviceLog;
-pub use merging::{AuditEntry, AuditLog, read_audit_log};
+pub use merging::AuditEntry;
+pub(crate) use open_commands::ReceivedCommand;
+pub use reading::{AuditLog, read_audit_log};
 pub use record::AuditResult;
 pub(crate) use repair::Repair;
-pub(crate) use service::{AuditRecorder, ReceivedCommand};
+pub(crate) use service::{AuditRecorder, describe_for_log};

@@ -1,12 +1,14 @@
 //! One line of a replica's audit log, and the request that reads them.
 
+use crate::dispatch::CONVERSION_FAILURE;
 use quorumloop_configuration::management::Request;
+use quorumloop_controller::commands::Effect;
 use quorumloop_wire::{LoopId, Period, Time};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 /// What a replica knows about the outcome of a command or a change.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(tag = "result", rename_all = "snake_case")]
 pub enum AuditResult {
     /// The loop's state no longer shows what became of it, or no 2 replicas agree on that.
@@ -41,26 +43,39 @@ pub enum AuditResult {
 }
 
 impl AuditResult {
-    /// True if the loop's state may yet show another result.
-    pub(super) fn is_open(&self) -> bool {
-        matches!(self, Self::Received | Self::Pending)
-    }
-
     /// True if the loop has accepted the command, and nothing more can become of it.
     pub(super) fn is_final(&self) -> bool {
         matches!(self, Self::Expired | Self::Cancelled | Self::InEffect { .. })
     }
+
+    /// True if the loop has accepted the command.
+    pub(super) fn is_accepted(&self) -> bool {
+        self.is_final() || *self == Self::Pending
+    }
 }
 
-/// A later record with the same `id` replaces the result for its `loops`, unless that is final.
+impl From<Effect> for AuditResult {
+    fn from(effect: Effect) -> Self {
+        match effect {
+            Effect::Pending => Self::Pending,
+            Effect::InEffect(period) => Self::InEffect { period },
+            Effect::Expired => Self::Expired,
+            Effect::Removed => Self::Cancelled,
+            Effect::Failed => Self::Failed { reason: CONVERSION_FAILURE.into() },
+        }
+    }
+}
+
+/// A later record that differs only in `loops` and `result` replaces the result for its `loops`, unless that is final.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "RecordFields")]
 pub(super) struct Record {
     /// By the replica's clock, when it received the command.
     pub time: Time,
     /// The command's id, or a hash of the changed configuration.
     pub id: u64,
-    /// By which a loop's state shows the result, while that is still open. `None` stands for `id`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// The number by which a loop's state names the command. Without it, that is `id`.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub receipt_id: Option<u64>,
     /// The name of the key that has signed it. It is empty for a file that was edited on the host.
     pub key: String,
@@ -69,6 +84,60 @@ pub(super) struct Record {
     pub loops: Vec<Range<LoopId>>,
     #[serde(flatten)]
     pub result: AuditResult,
+}
+
+/// A [`Record`] as it is parsed. A flattened field would buffer all unknown ones, at 16 times their size.
+#[derive(Deserialize)]
+struct RecordFields {
+    time: Time,
+    id: u64,
+    receipt_id: Option<u64>,
+    key: String,
+    action: String,
+    loops: Vec<Range<LoopId>>,
+    result: String,
+    reason: Option<String>,
+    period: Option<Period>,
+}
+
+impl TryFrom<RecordFields> for Record {
+    type Error = &'static str;
+
+    fn try_from(fields: RecordFields) -> Result<Self, Self::Error> {
+        let RecordFields { time, id, receipt_id, key, action, loops, result, reason, period } = fields;
+        if loops.iter().any(Range::is_empty) {
+            return Err("a record has an empty range of loops");
+        }
+        let result = match (&*result, reason, period) {
+            ("unknown", ..) => AuditResult::Unknown,
+            ("received", ..) => AuditResult::Received,
+            ("refused", Some(reason), _) => AuditResult::Refused { reason },
+            ("failed", Some(reason), _) => AuditResult::Failed { reason },
+            ("lapsed", ..) => AuditResult::Lapsed,
+            ("pending", ..) => AuditResult::Pending,
+            ("expired", ..) => AuditResult::Expired,
+            ("cancelled", ..) => AuditResult::Cancelled,
+            ("in_effect", _, Some(period)) => AuditResult::InEffect { period },
+            ("applied", ..) => AuditResult::Applied,
+            _ => return Err("a record has an unknown or incomplete result"),
+        };
+        Ok(Self { time, id, receipt_id, key, action, loops, result })
+    }
+}
+
+impl Record {
+    pub fn get_receipt_id(&self) -> u64 {
+        self.receipt_id.unwrap_or(self.id)
+    }
+
+    /// Returns its bytes in memory.
+    pub fn compute_size(&self) -> usize {
+        let reason_size = match &self.result {
+            AuditResult::Refused { reason } | AuditResult::Failed { reason } => reason.len(),
+            _ => 0,
+        };
+        size_of::<Self>() + self.key.len() + self.action.len() + size_of_val(&*self.loops) + reason_size
+    }
 }
 
 pub(super) fn create_ranges(mut loop_ids: Vec<LoopId>) -> Vec<Range<LoopId>> {
@@ -89,6 +158,7 @@ pub(super) struct AuditRequest {
 
 impl Request for AuditRequest {
     const NAME: &'static str = "read_audit_log";
+    const LOOP_RESPONSE_SIZE_MAX: usize = 0;
     /// The position to ask for next is `None` at the end of the log.
     type Response = (Vec<Record>, Option<Position>);
 }

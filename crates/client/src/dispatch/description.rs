@@ -33,14 +33,14 @@ pub(super) fn get_start_period(command: &Command) -> Period {
     command.periods.start().saturating_add_unsigned(delay_period_count)
 }
 
-fn format_values(program: &Program, names: &ValueNames, Target { values, .. }: &Target) -> String {
+pub(crate) fn format_values(program: &Program, names: &ValueNames, Target { values, .. }: &Target) -> String {
     let fields = program.get_description().command_fields.iter().map(|field| &field.name);
     let format_value = |(name, &value): (&String, _)| format!("{name}={}", names.format_value(name, value));
     Vec::from_iter(fields.zip(values).map(format_value)).join(" ")
 }
 
 /// Returns the text for the audit log. It depends only on the command and the controller, so all replicas have the same.
-pub(super) fn describe_action(cluster: &Cluster, command: &Command) -> String {
+pub(crate) fn describe_action(cluster: &Cluster, command: &Command) -> String {
     let setting = match &command.action {
         Action::Set(setting) => setting,
         &Action::SetTime(utc) => return format!("set-time {}", format_time(utc - utc % 1_000_000, &TimeZone::UTC)),

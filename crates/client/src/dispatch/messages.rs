@@ -6,7 +6,7 @@ use quorumloop_configuration::management::Request;
 use quorumloop_controller::commands::{Action, Command, CommandState, get_state_size};
 use quorumloop_controller::{COMMAND_FIELD_COUNT_MAX, LoopTime};
 use quorumloop_engine::CommandStatus;
-use quorumloop_wire::{ClusterId, LoopId, Period, ShardId, Time, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{ClusterId, LoopId, Period, QUORUM_SIZE, ShardId, Time, WEAK_QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use zerocopy::{FromBytes, IntoBytes};
@@ -102,11 +102,18 @@ pub(super) fn find_shared_view<'a>(
         (&left.certified, left.is_epoch_start) == (&right.certified, right.is_epoch_start)
             && (left.time.get_source(), left.time.find_offset()) == (right.time.get_source(), right.time.find_offset())
     };
-    // The second newest of equal states has a period that is not a liar's alone.
+    // Equal states still differ in their periods and in the lower bounds of their times, which grow together. A view counts only
+    // if another is at least as late in both, and of 3 or more views, if another is at least as early in time.
+    let get_bound = |view: &LoopView| view.time.get_interval().earliest;
     let is_shared = |view: &&LoopView| {
         let equal_views = views.clone().filter(|other| is_equal(view, other));
-        equal_views.clone().count() >= count
-            && equal_views.filter(|other| other.period >= view.period).count() >= WEAK_QUORUM_SIZE
+        let later_views =
+            equal_views.clone().filter(|other| other.period >= view.period && get_bound(other) >= get_bound(view));
+        let earlier_views = equal_views.clone().filter(|other| get_bound(other) <= get_bound(view));
+        let equal_count = equal_views.count();
+        equal_count >= count
+            && later_views.count() >= WEAK_QUORUM_SIZE
+            && (equal_count < QUORUM_SIZE || earlier_views.count() >= WEAK_QUORUM_SIZE)
     };
     views.clone().filter(is_shared).max_by_key(|view| view.period)
 }
@@ -202,6 +209,38 @@ pub(super) struct Refusal {
     pub is_invalid: bool,
     /// Whether its values and its fallback latch, if the frame says otherwise.
     pub latching_flags: Option<[bool; 2]>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_view(period: Period, lower_bound: Time) -> LoopView {
+        let (time, certified) = (LoopTime::from_stored_timeline(lower_bound), CommandState::default());
+        LoopView {
+            period,
+            time,
+            certified,
+            saved: None,
+            is_epoch_start: false,
+            member_generation: 0,
+            last_executed_change: Default::default(),
+        }
+    }
+
+    #[test]
+    fn one_replica_chooses_no_time_outside_those_of_the_others() {
+        let correct_views = [10, 11, 12].map(|period| create_view(period, period * 100));
+        for (period, lower_bound) in [0, 10, 11, 12, 99].into_iter().flat_map(|period| [0, 9999].map(|it| (period, it)))
+        {
+            let false_view = create_view(period, lower_bound);
+            for correct_count in [2, 3] {
+                let view = find_shared_view(correct_views[..correct_count].iter().chain([&false_view]), QUORUM_SIZE);
+                assert!(view.is_some() || correct_count < 3);
+                assert!(view.is_none_or(|view| (1000..=1200).contains(&view.time.get_interval().earliest)), "{view:?}");
+            }
+        }
+    }
 }
 
 #[cfg(test)]

@@ -18,6 +18,7 @@ mod targets;
 mod tracker;
 
 pub use clock::{LoopClocks, read_period};
+pub(crate) use description::{describe_action, format_values};
 pub use outcome::{DispatchResult, Outcome};
 pub use quorumloop_configuration::RunningController;
 pub use report::{CommandInForce, CommandReport, LoopCommands, PendingCommand, ScheduleReport, list_commands};

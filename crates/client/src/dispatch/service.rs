@@ -1,6 +1,6 @@
 //! A replica's side of dispatch. It runs on the management threads, and never waits for a worker or a write.
 
-use super::description::{describe_action, describe_command, get_start_period, list_permissions};
+use super::description::{describe_command, get_start_period, list_permissions};
 use super::messages::{
     ClockResponse, EncodedView, ReadRequest, ReadResponse, Refusal, Submission, SubmitRequest, check_batch_size,
     get_signed_bytes,
@@ -8,7 +8,7 @@ use super::messages::{
 use super::{LEAD_DAY_COUNT_MAX, LEAD_TIME_MAX_S, REQUEST_TIMEOUT, to_time};
 use crate::ServiceContext;
 use crate::artifacts::{Artifact, ArtifactStore, get_program_permission};
-use crate::audit::{AuditRecorder, ReceivedCommand};
+use crate::audit::{AuditRecorder, ReceivedCommand, describe_for_log};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::FairMutex;
 use quorumloop_alarm::format_loops;
@@ -144,10 +144,7 @@ impl Service {
                 let refusal = result.as_ref().err().map(|refusal| refusal.reason.clone());
                 received.push(ReceivedCommand {
                     loop_id,
-                    action: match command.action {
-                        Action::Switch(hash) => self.artifacts.describe_switch(hash).into(),
-                        _ => describe_action(cluster, &command).into(),
-                    },
+                    action: describe_for_log(cluster, &self.artifacts, &command),
                     command,
                     refusal,
                 });

@@ -1,9 +1,10 @@
 //! What a node's workers and its ordinary threads know together about each loop's commands.
 
+use super::executed::ExecutedCommands;
 use crate::constants::SUBMITTED_COMMAND_COUNT_MAX;
 use crate::{Cluster, Shard};
 use quorumloop_controller::commands::{
-    Command, CommandState, NO_SIGNER, RowDemand, Schedule, SignerId, Verdict, get_state_size,
+    Command, CommandState, NO_SIGNER, RowDemand, Schedule, SignerId, Verdict, get_frame_size, get_state_size,
 };
 use quorumloop_controller::{ArtifactHash, LoopTime, Program};
 use quorumloop_wire::{Certificate, LoopId, NodeId, Period};
@@ -120,6 +121,7 @@ pub(super) struct ShardMailbox {
     pub condition_masks: Box<[AtomicU64]>,
     /// By loop: when a condition last started again without a change of its mask.
     pub condition_recurrence_times: Box<[AtomicU64]>,
+    executed_commands: ExecutedCommands,
 }
 
 impl ShardMailbox {
@@ -136,6 +138,7 @@ impl ShardMailbox {
             has_change: shard.loops.clone().map(|_| false.into()).collect(),
             has_any_change: false.into(),
             last_executed_changes: shard.loops.clone().map(|_| 0.into()).collect(),
+            executed_commands: ExecutedCommands::new(shard.loops.len(), get_frame_size(field_count)),
             condition_recurrence_times: shard.loops.clone().map(|_| 0.into()).collect(),
             condition_masks: shard.loops.clone().map(|_| 0.into()).collect(),
         }
@@ -258,6 +261,21 @@ impl CommandMailbox {
         drop(status);
         shard.note_change(index);
         Ok(is_new)
+    }
+
+    /// Notes that a decided step of the loop has got the command `frame`.
+    #[cold]
+    pub(crate) fn note_executed_frame(&self, loop_id: LoopId, frame: &[u8]) {
+        if let Some((shard, _)) = self.find_shard(loop_id) {
+            shard.executed_commands.add_frame(loop_id, frame);
+        }
+    }
+
+    /// Returns the operators' commands that decided steps have got since the last call. A step may have refused its command.
+    pub fn take_executed_commands(&self) -> Vec<(LoopId, Command)> {
+        let mut commands = Vec::new();
+        self.shards.iter().for_each(|shard| shard.executed_commands.take_commands(&mut commands));
+        commands
     }
 
     /// From now on the replica offers no command of another operator key, and offers to remove what those have pending.

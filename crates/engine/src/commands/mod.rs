@@ -3,6 +3,7 @@
 //!
 //! A worker never waits for those threads, and while there is no command a visit reads only two fields.
 
+mod executed;
 mod held_conditions;
 mod loop_programs;
 mod mailbox;

@@ -2,7 +2,10 @@
 
 use super::outbox::Outbox;
 use crate::constants::RECORDED_CHECKPOINT_STRIDE;
-use crate::{BlockWriter, Cluster, Decision, Node, Record, SampleQueues, Shard, StartConditions, hash_state};
+use crate::{
+    BlockWriter, Cluster, CommandMailbox, Decision, Node, Record, SampleQueues, Shard, StartConditions, hash_state,
+};
+use quorumloop_controller::COMMAND_SOURCE;
 use quorumloop_protocol::{CHECKPOINT_PERIODS, Effects, Event, Execution, LoopSet, MessageSink};
 use quorumloop_wire::{
     Certificate, Checkpoint, LoopId, Message, MessageGroup, ReplicaSet, Sample, encode_floats, hash_frame,
@@ -19,6 +22,7 @@ pub struct VisitEffects<'a> {
     pub cluster: &'a Cluster,
     start_conditions: &'a StartConditions,
     samples: &'a SampleQueues,
+    command_mailbox: &'a CommandMailbox,
     /// Loops that have executed a slot whose setpoints must be signed.
     pub outputs: LoopSet,
     /// The other copy of the shard records this visit.
@@ -34,6 +38,7 @@ impl<'a> VisitEffects<'a> {
             cluster: &node.cluster,
             start_conditions: &node.start_conditions,
             samples: &node.samples,
+            command_mailbox: &node.command_mailbox,
             outputs: LoopSet::EMPTY,
             is_replay: false,
         }
@@ -111,6 +116,9 @@ impl Effects for VisitEffects<'_> {
             return;
         }
         self.block.push_record(&Record::Decision(describe_execution(execution, &mut self.outbox.scratch)));
+        if let frame @ [_, ..] = execution.input.frames[COMMAND_SOURCE] {
+            self.command_mailbox.note_executed_frame(execution.loop_id, frame);
+        }
         let (timing, period) = (self.cluster.settings.timing, execution.input.period);
         if self.samples.is_due(period, timing) {
             let position = (self.shard.id.into(), execution.loop_id, period);
