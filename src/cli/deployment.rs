@@ -3,7 +3,7 @@
 use crate::Devices;
 use anyhow::{Result, anyhow, bail, ensure};
 use clap::Args;
-use quorumloop_configuration::apply::fetch_applied_text;
+use quorumloop_configuration::apply::{ConfigurationSource, RunningPart, read_running_parts};
 use quorumloop_configuration::keys::{OPERATOR_NAME, get_key_path, read_secret_key};
 use quorumloop_configuration::{Configuration, NodeKind};
 use quorumloop_controller::Registry;
@@ -49,29 +49,53 @@ pub fn read_operator_configuration(path: &std::path::Path, registry: &Registry) 
     })
 }
 
+fn report_running_generation(running: &Configuration) {
+    let (generation, path) = (running.plan.generation, running.path.display());
+    _ = writeln!(stderr(), "Using generation {generation} as the nodes run it, since {path} differs from that.");
+}
+
+fn read_and_report_parts(
+    path: &std::path::Path,
+    file: Result<Configuration>,
+    registry: &Registry,
+) -> Result<Vec<RunningPart>> {
+    let cause = file.as_ref().err().map(|error| format!("{error:#}"));
+    let parts = read_running_parts(path, file, registry, true)?;
+    cause.into_iter().for_each(|cause| _ = writeln!(stderr(), "Continuing without the edits: {cause}"));
+    let downloaded = parts.iter().filter(|part| part.source == ConfigurationSource::Replicas);
+    downloaded.for_each(|part| report_running_generation(&part.configuration));
+    Ok(parts)
+}
+
 impl OperatorArguments {
     pub fn read_files(&self, registry: &Registry) -> Result<(Configuration, SecretKey)> {
         let configuration = self.read_configuration(registry)?;
         self.read_key(&configuration).map(|key| (configuration, key))
     }
 
-    /// Returns the one that the nodes run.
+    /// Returns the file's, unless that is invalid or the nodes still run an earlier generation.
     pub fn read_configuration(&self, registry: &Registry) -> Result<Configuration> {
         let path = &self.configuration.path;
-        // An edit that awaits `apply` must not block a trip.
-        let mut configuration = read_operator_configuration(path, registry).or_else(|error| {
-            let applied = fetch_applied_text(path).and_then(|text| Configuration::load_text(&text, path, registry));
-            applied.inspect(|_| _ = writeln!(stderr(), "Continuing without the edits: {error:#}")).or(Err(error))
-        })?;
-        if let Some(running) = configuration.find_running_configuration(registry) {
-            _ = writeln!(
-                stderr(),
-                "Using generation {}, which the nodes run until the change is finished.",
-                running.plan.generation
-            );
-            configuration = running;
+        let file = match read_operator_configuration(path, registry) {
+            Ok(file) => file,
+            file => return Ok(read_and_report_parts(path, file, registry)?.remove(0).configuration),
+        };
+        Ok(file.find_running_configuration(registry).inspect(report_running_generation).unwrap_or(file))
+    }
+
+    /// Returns the configurations with which the replicas take a command, whatever the file has become, and the key.
+    pub fn read_running_files(&self, registry: &Registry) -> Result<(Vec<RunningPart>, SecretKey)> {
+        let path = &self.configuration.path;
+        let read_parts = |file| read_and_report_parts(path, file, registry);
+        match read_operator_configuration(path, registry).and_then(|file| Ok((self.read_key(&file)?, file))) {
+            Ok((key, file)) => Ok((read_parts(Ok(file))?, key)),
+            // The replicas may still have a key that an edit has removed.
+            Err(error) => {
+                let parts = read_parts(Err(error))?;
+                let key = self.read_key(&parts[0].configuration)?;
+                Ok((parts, key))
+            }
         }
-        Ok(configuration)
     }
 
     pub fn read_key(&self, configuration: &Configuration) -> Result<SecretKey> {

@@ -2,7 +2,7 @@
 
 use super::deployment::OperatorArguments;
 use super::dispatch_output::{describe_request, print_results};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use quorumloop_client::dispatch::{
     Activation, Command, DEFAULT_DELAY, DispatchReport, LoopClocks, Request, RunningController, Sequence,
@@ -10,10 +10,12 @@ use quorumloop_client::dispatch::{
 };
 use quorumloop_client::fleet::Recipient;
 use quorumloop_client::times::{Direction, TimeZone, TypedTime, format_time, parse_time_zone};
+use quorumloop_configuration::apply::{ConfigurationSource, RunningPart};
+use quorumloop_configuration::parallel::map_in_parallel;
 use quorumloop_configuration::{Configuration, Site};
 use quorumloop_controller::{CommandValues, Registry};
 use quorumloop_node::read_system_clock;
-use quorumloop_wire::{LoopId, Period, Time};
+use quorumloop_wire::{LoopId, Period, SecretKey, Time};
 use std::collections::BTreeSet;
 use std::io::{Write, stderr};
 use std::path::PathBuf;
@@ -125,7 +127,9 @@ impl Targets {
 
     /// Returns a line for `--all` and for each `--site` of which the replicas run more loops than `configuration` has.
     pub fn describe_omitted_loops(&self, configuration: &Configuration, clocks: &LoopClocks) -> Result<Vec<String>> {
-        let targets = self.select_sites(configuration)?.into_iter().map(Some).chain(self.all.then_some(None));
+        let sites =
+            configuration.sites.iter().filter(|it| self.sites.iter().any(|name| [&it.name, &it.id].contains(&name)));
+        let targets = sites.map(Some).chain(self.all.then_some(None));
         let describe_target = |site: Option<&Site>| {
             let (count, path) = (clocks.find_larger_loop_count(site)?, configuration.path.display());
             let subject = site.map_or("the cluster", |site| &site.name);
@@ -134,6 +138,32 @@ impl Targets {
             ))
         };
         Ok(targets.filter_map(describe_target).collect())
+    }
+
+    /// Returns each of `parts` that has addressed loops, with those in ascending order. A name needs to be in only one.
+    pub fn select_parts<'a>(&self, parts: &'a [RunningPart]) -> Result<Vec<(&'a RunningPart, Vec<LoopId>)>> {
+        let loops = self.loops.iter().map(|name| Self { loops: vec![name.clone()], ..Self::ALL });
+        let sites = self.sites.iter().map(|name| Self { sites: vec![name.clone()], ..Self::ALL });
+        let is_all = self.loops.is_empty() && self.sites.is_empty();
+        let mut selections = Vec::from_iter(parts.iter().map(|part| (part, BTreeSet::new())));
+        for target in loops.chain(sites).chain(is_all.then_some(Self::ALL)) {
+            let (mut first_error, mut is_found) = (None, false);
+            for (part, selected) in &mut selections {
+                match target.select_loops(&part.configuration) {
+                    Ok(mut loops) => {
+                        loops.retain(|loop_id| part.loops.contains(loop_id));
+                        is_found |= !loops.is_empty();
+                        selected.extend(loops);
+                    }
+                    Err(error) => _ = first_error.get_or_insert(error),
+                }
+            }
+            if !is_found {
+                return Err(first_error.unwrap_or_else(|| anyhow!("the replicas run none of the selected loops")));
+            }
+        }
+        selections.retain(|(_, loops)| !loops.is_empty());
+        Ok(selections.into_iter().map(|(part, loops)| (part, loops.into_iter().collect())).collect())
     }
 
     /// Returns the addressed loops in ascending order. Without any argument, those are all.
@@ -169,11 +199,38 @@ impl RequestArguments {
                 )
             });
         }
-        let (configuration, key) = self.operator.read_files(registry)?;
-        let loops = self.targets.select_loops(&configuration)?;
-        let request = create_request(&configuration, &loops, None)?;
-        let report = send_request(&configuration, &key, &loops, &request, None)?;
-        self.print_report(&configuration, describe_request(&request), &loops, report)
+        let (parts, key) = self.operator.read_running_files(registry)?;
+        let mut jobs = Vec::new();
+        for (part, loops) in self.targets.select_parts(&parts)? {
+            jobs.push((part, create_request(&part.configuration, &loops, None)?, loops));
+        }
+        let results = map_in_parallel(&jobs, jobs.len(), |(part, request, loops)| {
+            send_request(&part.configuration, &key, loops, request, None)
+        });
+        let (mut reports, mut errors, mut is_confirmed) = (Vec::new(), Vec::new(), true);
+        for ((RunningPart { configuration, source, .. }, _, loops), report) in jobs.iter().zip(results) {
+            let report = report?;
+            let (part_errors, is_part_confirmed) = self.evaluate_report(configuration, &report)?;
+            // The names in an outdated file may be those of other loops by now.
+            let is_unconfirmed = is_part_confirmed && *source == ConfigurationSource::UnconfirmedFile;
+            let outdated_error = report.clocks.describe_outdated_file().filter(|_| is_unconfirmed);
+            is_confirmed &= is_part_confirmed && outdated_error.is_none();
+            errors.extend(part_errors.into_iter().chain(outdated_error));
+            reports.push((configuration, Vec::from_iter(loops.iter().copied().zip(report.results))));
+        }
+        print_results(&reports, describe_request(&jobs[0].1), &errors, self.json.then_some(is_confirmed));
+        Ok(if is_confirmed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    /// Returns the configuration that the addressed loops run, the key, and those loops.
+    pub fn read_targets(&self, registry: &Registry) -> Result<(Configuration, SecretKey, Vec<LoopId>)> {
+        let (parts, key) = self.operator.read_running_files(registry)?;
+        match &self.targets.select_parts(&parts)?[..] {
+            [(part, loops)] => Ok((part.configuration.clone(), key, loops.clone())),
+            _ => {
+                bail!("the loops run different generations until a change is finished; select those of one with --site")
+            }
+        }
     }
 
     /// A time of day is its next occurrence, after `start` or else the present.
@@ -197,7 +254,7 @@ impl RequestArguments {
     ) -> Result<ExitCode> {
         let (errors, is_confirmed) = self.evaluate_report(configuration, &report)?;
         let results = Vec::from_iter(loops.iter().copied().zip(report.results));
-        print_results(configuration, subject, &results, &errors, self.json.then_some(is_confirmed));
+        print_results(&[(configuration, results)], subject, &errors, self.json.then_some(is_confirmed));
         Ok(if is_confirmed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 

@@ -25,36 +25,40 @@ pub fn describe_request(request: &Request) -> &'static str {
 }
 
 pub fn create_json_results(
-    configuration: &Configuration,
-    results: &[(LoopId, DispatchResult)],
+    reports: &[(&Configuration, Vec<(LoopId, DispatchResult)>)],
     errors: &[String],
     is_confirmed: bool,
 ) -> Value {
-    let create_entry = |(loop_id, result): &(LoopId, DispatchResult)| {
-        let mut entry = json!(result);
-        (entry["loop"], entry["name"]) = (json!(loop_id), json!(configuration.get_loop_name(*loop_id).to_string()));
-        entry
-    };
-    let loops = Vec::from_iter(results.iter().map(create_entry));
+    let mut loops = Vec::new();
+    for (configuration, results) in reports {
+        loops.extend(results.iter().map(|(loop_id, result)| {
+            let mut entry = json!(result);
+            (entry["loop"], entry["name"]) = (json!(loop_id), json!(configuration.get_loop_name(*loop_id).to_string()));
+            entry
+        }));
+    }
+    loops.sort_by_key(|entry| entry["loop"].as_u64());
     json!({ "is_confirmed": is_confirmed, "loops": loops, "errors": errors })
 }
 
-/// `results` are in ascending order of their loops. `json_confirmation` selects JSON, and says whether all went well.
+/// Each of `reports` has the results of the loops that run one configuration, in ascending order. `json_confirmation` selects JSON,
+/// and says whether all went well.
 pub fn print_results(
-    configuration: &Configuration,
+    reports: &[(&Configuration, Vec<(LoopId, DispatchResult)>)],
     subject: &str,
-    results: &[(LoopId, DispatchResult)],
     errors: &[String],
     json_confirmation: Option<bool>,
 ) {
     if let Some(is_confirmed) = json_confirmation {
-        return print_line(&create_json_results(configuration, results, errors, is_confirmed).to_string());
+        return print_line(&create_json_results(reports, errors, is_confirmed).to_string());
     }
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    results.iter().for_each(|(loop_id, result)| groups.entry(result).or_default().push(*loop_id));
-    for (DispatchResult { outcome, sequence, .. }, loops) in groups {
-        let subject = &sequence.map_or(subject.into(), |sequence| format!("Command {sequence}"));
-        print_outcome(subject, outcome, &describe_loops(configuration, &loops));
+    for (configuration, results) in reports {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        results.iter().for_each(|(loop_id, result)| groups.entry(result).or_default().push(*loop_id));
+        for (DispatchResult { outcome, sequence, .. }, loops) in groups {
+            let subject = &sequence.map_or(subject.into(), |sequence| format!("Command {sequence}"));
+            print_outcome(subject, outcome, &describe_loops(configuration, &loops));
+        }
     }
     errors.iter().for_each(|error| print_failure(error, &[]));
 }
@@ -88,7 +92,7 @@ fn print_outcome(subject: &str, outcome: &Outcome, loops: &str) {
         }
         Outcome::Refused { replies } => ("was refused", replies),
         Outcome::Unconfirmed { replies } => {
-            ("is not confirmed: no 2 replicas reported its outcome; see `status`", replies)
+            ("is not confirmed: too few replicas have reported or saved its outcome; see `status`", replies)
         }
     };
     print_failure(&format!("{subject} for {loops} {summary}."), replies);

@@ -3,16 +3,18 @@
 use super::dispatch::{RequestArguments, Targets};
 use super::dispatch_output::print_line;
 use super::progress_bar::create_progress_bar;
-use anyhow::{Context, Result, ensure};
-use quorumloop_client::dispatch::DispatchReport;
+use anyhow::{Context, Result, anyhow, ensure};
+use quorumloop_client::dispatch::{DispatchReport, Outcome};
 use quorumloop_client::fleet::{
-    CommonStart, Delivery, FleetResults, LoopResult, Member, MemberStatus, Recipient, SiteResult, deliver_to_site,
-    fetch_member_status, list_members, run_on_members,
+    CommonStart, Delivery, FleetResults, LoopResult, Member, MemberStatus, Probe, Recipient, SiteResult,
+    deliver_to_site, fetch_member_status, list_members, run_on_members, wait_for_retry,
 };
 use quorumloop_configuration::Configuration;
+use quorumloop_configuration::apply::{RunningPart, read_running_parts};
+use quorumloop_configuration::parallel::map_in_parallel;
 use quorumloop_controller::Registry;
 use quorumloop_node::read_system_clock;
-use quorumloop_wire::Time;
+use quorumloop_wire::{LoopId, SecretKey, Time};
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::ExitCode;
@@ -35,13 +37,13 @@ pub fn run_with_progress<T: Send>(
     registry: &Registry,
     job: impl Fn(&Member, Configuration) -> Result<T> + Sync,
 ) -> Vec<Result<T>> {
-    run_and_report(members, registry, job, |_| ())
+    run_and_report(members, registry, |member, file| job(member, file?), |_| ())
 }
 
 fn run_and_report<T: Send>(
     members: &[Member],
     registry: &Registry,
-    job: impl Fn(&Member, Configuration) -> Result<T> + Sync,
+    job: impl Fn(&Member, Result<Configuration>) -> Result<T> + Sync,
     report_result: impl Fn(&Member) + Sync,
 ) -> Vec<Result<T>> {
     let progress_bar = create_progress_bar(members.len() as u64, "{pos} of {len} sites");
@@ -105,28 +107,79 @@ impl RequestArguments {
         send_request: impl Fn(&Recipient) -> Result<DispatchReport> + Sync,
     ) -> Vec<SiteResult> {
         let (start, issued_at) = (&CommonStart::new(members), retry.map(|retry| retry.issued_at));
-        let send_to_member = |member: &Member, configuration: Configuration| {
-            let key = &self.operator.read_key(&configuration)?;
-            let deliver = |probe, finished: &[LoopResult]| {
-                let running = configuration.find_running_configuration(registry);
-                let (configuration, targets) = (running.as_ref().unwrap_or(&configuration), Targets::ALL);
-                let finished_names = BTreeSet::from_iter(finished.iter().map(|it| &it.name));
-                let loops = &mut targets.select_loops(configuration)?;
-                loops.retain(|&id| !finished_names.contains(&configuration.get_loop_name(id).to_string()));
-                let report = send_request(&Recipient { member, configuration, key, loops, issued_at, probe, start })?;
-                let create_result = |(&loop_id, result)| LoopResult {
-                    loop_id,
-                    name: configuration.get_loop_name(loop_id).to_string(),
-                    result,
-                };
-                Ok(Delivery {
-                    omissions: targets.describe_omitted_loops(configuration, &report.clocks)?,
-                    loops: loops.iter().zip(report.results).map(create_result).collect(),
+        let retry_until = retry.map(|retry| retry.until);
+        let send_to_member = |member: &Member, file: Result<Configuration>| {
+            let read_parts = |file| read_running_parts(&member.path, file, registry, false);
+            let note_retry = || start.release_member(member);
+            let (configuration, key) =
+                &self.read_member_files(file, read_parts, || wait_for_retry(retry_until, note_retry))?;
+            let deliver = |probe: Probe, finished: &[LoopResult]| {
+                deliver_to_parts(&read_parts(Ok(configuration.clone()))?, finished, |configuration, loops| {
+                    let probe = probe.clone();
+                    send_request(&Recipient { member, configuration, key, loops, issued_at, probe, start })
                 })
             };
-            deliver_to_site(&configuration, retry.map(|retry| retry.until), deliver, || start.release_member(member))
+            deliver_to_site(configuration, retry_until, deliver, note_retry)
         };
         let results = run_and_report(members, registry, send_to_member, |member| start.release_member(member));
         members.iter().zip(results).map(|(member, result)| SiteResult::new(member.name.clone(), result)).collect()
     }
+
+    /// Returns `file` if it is valid and has the key, and otherwise what the site runs. An edit must not keep out a trip, so the
+    /// site is asked again while `wait_for_retry` returns true.
+    fn read_member_files(
+        &self,
+        file: Result<Configuration>,
+        read_parts: impl Fn(Result<Configuration>) -> Result<Vec<RunningPart>>,
+        wait_for_retry: impl Fn() -> bool,
+    ) -> Result<(Configuration, SecretKey)> {
+        let is_file_valid = file.is_ok();
+        let error = match file.and_then(|file| Ok((self.operator.read_key(&file)?, file))) {
+            Ok((key, file)) => return Ok((file, key)),
+            Err(error) => error,
+        };
+        loop {
+            if let Ok(mut parts) = read_parts(Err(anyhow!("the file is invalid"))) {
+                let configuration = parts.remove(0).configuration;
+                return self.operator.read_key(&configuration).map(|key| (configuration, key));
+            }
+            if is_file_valid || error.is::<std::io::Error>() || !wait_for_retry() {
+                return Err(error);
+            }
+        }
+    }
+}
+
+/// Calls `send_request` for the loops of each of `parts` at once, except for the `finished` ones.
+fn deliver_to_parts(
+    parts: &[RunningPart],
+    finished: &[LoopResult],
+    send_request: impl Fn(&Configuration, &[LoopId]) -> Result<DispatchReport> + Sync,
+) -> Result<Delivery> {
+    let finished_ids = BTreeSet::from_iter(finished.iter().map(|it| it.loop_id));
+    let list_loops = |part: &RunningPart| Vec::from_iter(part.loops.difference(&finished_ids).copied());
+    let mut jobs = Vec::from_iter(parts.iter().map(|part| (&part.configuration, list_loops(part))));
+    jobs.retain(|(_, loops)| !loops.is_empty());
+    let mut reports =
+        map_in_parallel(&jobs, jobs.len().max(1), |(configuration, loops)| send_request(configuration, loops));
+    // An error must mean that nothing was sent.
+    if !reports.is_empty() && reports.iter().all(Result::is_err) {
+        reports.remove(0)?;
+    }
+    let mut delivery = Delivery::default();
+    for ((configuration, loops), report) in jobs.into_iter().zip(reports) {
+        let results = match report {
+            Ok(report) => {
+                delivery.omissions.extend(Targets::ALL.describe_omitted_loops(configuration, &report.clocks)?);
+                report.results
+            }
+            Err(error) => vec![Outcome::Refused { replies: vec![format!("{error:#}")] }.into(); loops.len()],
+        };
+        delivery.loops.extend(loops.into_iter().zip(results).map(|(loop_id, result)| LoopResult {
+            loop_id,
+            name: configuration.get_loop_name(loop_id).to_string(),
+            result,
+        }));
+    }
+    Ok(delivery)
 }

@@ -117,7 +117,7 @@ fn print_report(
     warnings.into_iter().for_each(|(loop_id, text)| warned_loops.entry(text).or_default().push(loop_id));
     warned_loops.values_mut().for_each(Vec::dedup);
     if request.json {
-        let mut object = create_json_results(configuration, &results, &errors, is_confirmed);
+        let mut object = create_json_results(&[(configuration, results)], &errors, is_confirmed);
         object["unchanged_loops"] = json!(unchanged_loops);
         object["warnings"] = warned_loops.iter().map(|(text, loops)| json!({ "loops": loops, "text": text })).collect();
         print_line(&object.to_string());
@@ -132,7 +132,7 @@ fn print_report(
                 describe_loops(configuration, &unchanged_loops)
             ));
         }
-        print_results(configuration, subject, &results, &errors, None);
+        print_results(&[(configuration, results)], subject, &errors, None);
         for (text, loops) in warned_loops {
             print_failure(&format!("Warning for {}: {text}.", describe_loops(configuration, &loops)), &[]);
         }
@@ -155,8 +155,7 @@ fn send_change(
             },
         );
     }
-    let (configuration, key) = &request.operator.read_files(registry)?;
-    let loops = &request.targets.select_loops(configuration)?;
+    let (configuration, key, loops) = &request.read_targets(registry)?;
     let note_delay = |failure: &str| {
         print_failure(
             &format!("Waiting up to {UPLOAD_QUORUM_DELAY:?} for a fourth replica to save it."),

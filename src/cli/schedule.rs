@@ -148,8 +148,7 @@ impl LoadArguments {
         if let Some(directory) = &self.request.fleet {
             return self.load_fleet_files(directory, registry);
         }
-        let ((configuration, key), is_json) = (&self.request.operator.read_files(registry)?, self.request.json);
-        let loops = &self.request.targets.select_loops(configuration)?;
+        let ((configuration, key, loops), is_json) = (&self.request.read_targets(registry)?, self.request.json);
         let controller = &find_controller(configuration, loops, None)?;
         let file =
             self.parse_file((&self.file, &ScheduleFile::read_bytes(&self.file)?), configuration, controller, loops)?;

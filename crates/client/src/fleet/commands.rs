@@ -77,8 +77,8 @@ impl Recipient<'_> {
     }
 }
 
-/// Calls `deliver` once the site answers, or returns why it has not by `retry_until`. A command is repeated only if nothing was
-/// sent, so it takes effect at most once. A trip is repeated for each loop until that has saved or refused it, and `deliver` gets
+/// Calls `deliver` once the site answers, or returns why it has not by `retry_until`. A command is repeated only for loops to which
+/// nothing was sent, so it takes effect at most once. A trip is repeated for each loop until that has saved or refused it, and `deliver` gets
 /// the loops that it must omit. An error of `deliver` must mean that nothing was sent. `note_retry` is called before each wait.
 pub fn deliver_to_site(
     configuration: &Configuration,
@@ -90,14 +90,17 @@ pub fn deliver_to_site(
         Ok(probe) => deliver(probe, finished).map(Ok),
         Err(obstacle) => Ok(Err(obstacle)),
     };
-    repeat_delivery(attempt_delivery, || {
-        let has_time = Some(read_system_clock().now + RETRY_INTERVAL.as_nanos() as Time) <= retry_until;
-        if has_time {
-            note_retry();
-            std::thread::sleep(RETRY_INTERVAL);
-        }
-        has_time
-    })
+    repeat_delivery(attempt_delivery, || wait_for_retry(retry_until, &note_retry))
+}
+
+/// Calls `note_retry` and waits, or returns false if the next attempt would be after `retry_until`.
+pub fn wait_for_retry(retry_until: Option<Time>, note_retry: impl Fn()) -> bool {
+    let has_time = Some(read_system_clock().now + RETRY_INTERVAL.as_nanos() as Time) <= retry_until;
+    if has_time {
+        note_retry();
+        std::thread::sleep(RETRY_INTERVAL);
+    }
+    has_time
 }
 
 /// `wait_for_retry` returns false once the time for retries is over.
@@ -113,14 +116,15 @@ fn repeat_delivery(
     loop {
         let (is_repeated, obstacle) = match attempt_delivery(&finished) {
             Ok(Ok(Delivery { loops, omissions })) => {
-                let is_repeated = loops.iter().all(is_unsent);
-                let (loops, ended): (Vec<_>, _) = loops.into_iter().partition(|it| is_repeated || is_open_trip(it));
+                let (loops, ended): (Vec<_>, _) = loops.into_iter().partition(|it| is_unsent(it) || is_open_trip(it));
                 finished.extend(ended);
                 (!last_delivery.insert(Delivery { loops, omissions }).loops.is_empty(), String::new())
             }
             Ok(Err(obstacle)) => (true, obstacle),
             // An earlier attempt may have been sent.
-            Err(_) if last_delivery.iter().flat_map(|it| &it.loops).any(is_open_trip) => (true, String::new()),
+            Err(_) if !finished.is_empty() || last_delivery.iter().flat_map(|it| &it.loops).any(is_open_trip) => {
+                (true, String::new())
+            }
             Err(error) => return Err(error),
         };
         if !is_repeated || !wait_for_retry() {

@@ -6,7 +6,9 @@ mod stages;
 mod start;
 mod status;
 
-pub use commands::{Delivery, FleetResults, LoopResult, Recipient, SiteOutcome, SiteResult, deliver_to_site};
+pub use commands::{
+    Delivery, FleetResults, LoopResult, Recipient, SiteOutcome, SiteResult, deliver_to_site, wait_for_retry,
+};
 pub use probe::{Probe, probe_site};
 pub use stages::{FaultMonitor, StageSize, count_stage_sites, list_deployed_failures};
 pub use start::CommonStart;
@@ -63,22 +65,23 @@ impl Member {
     }
 }
 
-/// Runs `job` for all `members` at once, and returns the results in their order. A file that cannot be read is that member's error.
+/// Runs `job` for all `members` at once, and returns the results in their order. It gets the result of reading the member's file.
 /// `report_result` is called as each ends.
 pub fn run_on_members<T: Send>(
     members: &[Member],
     registry: &Registry,
-    job: impl Fn(&Member, Configuration) -> Result<T> + Sync,
+    job: impl Fn(&Member, Result<Configuration>) -> Result<T> + Sync,
     report_result: impl Fn(&Member) + Sync,
 ) -> Vec<Result<T>> {
     quorumloop_node::raise_descriptor_limit();
     // All files are read first, so that this work takes nothing from any site's timeout.
     let read_configuration = |member: &Member| member.read_configuration(registry);
-    let mut configurations = map_in_parallel(members, quorumloop_node::count_cores(), read_configuration);
+    let files = map_in_parallel(members, quorumloop_node::count_cores(), read_configuration);
+    let mut configurations = Vec::from_iter(files.into_iter().map(Ok));
     // A copy of a site's directory would count twice in the totals, and get each command twice.
     let mut names = HashMap::new();
     for (member, result) in members.iter().zip(&mut configurations) {
-        let Ok(configuration) = result else { continue };
+        let Ok(Ok(configuration)) = result else { continue };
         let first_name = *names.entry(configuration.cluster.id).or_insert(&member.name);
         if *first_name != member.name {
             *result =

@@ -7,6 +7,7 @@ use quorumloop_configuration::Configuration;
 use std::time::{Duration, Instant};
 
 /// What a site has answered before a command is sent to it.
+#[derive(Clone)]
 pub struct Probe {
     /// The one that its replicas run.
     pub controller: RunningController,

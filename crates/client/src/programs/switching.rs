@@ -23,7 +23,7 @@ const SAVE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub struct ChangeReport {
     /// Has the results in the order of the loops.
     pub dispatch: DispatchReport,
-    /// The loops that already ran what the change asks for. Their results have the period of their last command.
+    /// The loops that already ran what the change asks for.
     pub unchanged_loops: Vec<LoopId>,
     /// What else the switch has meant for a loop, such as a clamped command.
     pub warnings: Vec<(LoopId, String)>,
@@ -43,6 +43,8 @@ pub struct SwitchPlan<'a> {
     loops: Vec<(LoopId, LoopPlan)>,
     /// Of the program of each loop that could be read.
     present_hashes: BTreeMap<LoopId, ArtifactHash>,
+    /// An operator has asked for it, so even an unchanged loop must refuse an earlier request that still waits for its site.
+    withdraws_retries: bool,
     /// The loops that an offline change leaves with the parameters of this program.
     kept_programs: BTreeMap<LoopId, ProgramArtifact>,
 }
@@ -178,7 +180,9 @@ impl<'a> SwitchPlan<'a> {
             };
             (loop_id, plan)
         };
-        Ok(Self { configuration, file, loops: loops.iter().map(plan_loop).collect(), present_hashes, kept_programs })
+        let (loops, withdraws_retries) =
+            (loops.iter().map(plan_loop).collect(), !matches!(change, ProgramChange::FollowFile));
+        Ok(Self { configuration, file, loops, present_hashes, withdraws_retries, kept_programs })
     }
 
     /// Fails unless the configured controller and period, which the replicas do not run yet, take the parameters that each loop keeps
@@ -304,26 +308,32 @@ impl<'a> SwitchPlan<'a> {
 
     /// Call it after [`Self::upload_artifacts`].
     pub fn send_commands(mut self, key: &SecretKey, issued_at: Option<Time>) -> Result<ChangeReport> {
-        self.wait_for_saves()?;
+        if !self.withdraws_retries {
+            self.wait_for_saves()?;
+        }
         let requests = self.loops.iter().filter_map(|(loop_id, plan)| match *plan {
             LoopPlan::Switch { previous_hash: previous, ref artifact } => {
                 Some((*loop_id, Request::Switch { hash: artifact.compute_hash(), previous }))
             }
+            LoopPlan::Unchanged(_) if self.withdraws_retries => {
+                Some((*loop_id, Request::KeepProgram { hash: self.present_hashes[loop_id] }))
+            }
             _ => None,
         });
-        let mut dispatch = dispatch_delayed_commands(self.configuration, key, requests.collect(), issued_at)?;
-        let switches =
-            self.list_switches().zip(&dispatch.results).filter_map(|((id, artifact), result)| match result.outcome {
-                Outcome::InEffect { period } | Outcome::Unsaved { period, .. } => Some((id, artifact, period)),
-                _ => None,
-            });
+        let requests = Vec::from_iter(requests);
+        let sent_loops = Vec::from_iter(requests.iter().map(|&(loop_id, _)| loop_id));
+        let mut dispatch = dispatch_delayed_commands(self.configuration, key, requests, issued_at)?;
+        let mut sent_results = BTreeMap::from_iter(sent_loops.into_iter().zip(std::mem::take(&mut dispatch.results)));
+        let switches = self.list_switches().filter_map(|(id, artifact)| match sent_results[&id].outcome {
+            Outcome::InEffect { period } | Outcome::Unsaved { period, .. } => Some((id, artifact, period)),
+            _ => None,
+        });
         let warnings = list_warnings(self.configuration, &Vec::from_iter(switches));
         let unchanged_loops = self.loops.iter().filter(|(_, plan)| matches!(plan, LoopPlan::Unchanged(_)));
         let unchanged_loops = unchanged_loops.map(|&(loop_id, _)| loop_id).collect();
-        let mut sent_results = std::mem::take(&mut dispatch.results).into_iter();
-        let find_result = |(_, plan)| match plan {
-            LoopPlan::Switch { .. } => sent_results.next(),
-            LoopPlan::Unchanged(outcome) | LoopPlan::Failed(outcome) => Some(DispatchResult::from(outcome)),
+        let find_result = |(loop_id, plan)| match (sent_results.remove(&loop_id), plan) {
+            (None, LoopPlan::Unchanged(outcome) | LoopPlan::Failed(outcome)) => Some(DispatchResult::from(outcome)),
+            (result, _) => result,
         };
         dispatch.results = self.loops.into_iter().filter_map(find_result).collect();
         Ok(ChangeReport { dispatch, unchanged_loops, warnings })

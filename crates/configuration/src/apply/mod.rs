@@ -19,11 +19,14 @@ mod survey;
 
 pub use crate::configuration::revision::RevisionOptions;
 pub use backup::{ARTIFACT_DIRECTORY_NAME, Backup, BackupSummary, create_backup, read_artifact_file};
-pub use catch_up::{fetch_applied_text, fetch_later_file, fetch_lost_file};
+pub use catch_up::{fetch_later_file, fetch_lost_file};
 pub use member_changes::{FaultLister, MemberFault, MemberFaults};
 pub use messages::{ChangeAction, ConfigurationStore, HandoverRequest, Transition, hash_file};
 pub use options::{ApplyOptions, ParameterCheck};
-pub use running::{add_running_handler, fetch_confirmed_answer, fetch_running_text};
+pub use running::{
+    ConfigurationSource, RunningPart, add_running_handler, fetch_confirmed_answer, fetch_running_text,
+    read_running_parts,
+};
 
 use crate::configuration::file::RootTable;
 use crate::configuration::members::Replicas;

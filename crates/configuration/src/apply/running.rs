@@ -1,49 +1,57 @@
-//! Lets an operator command the loops between `apply` and the restart, while the file is a generation ahead of them.
+//! Lets an operator command the loops while the file differs from what the replicas run: it may be outdated, have an edit that
+//! awaits `apply`, or be a generation ahead of some or all of the shards.
 
-use super::messages::DOWNLOAD_CHUNK_SIZE;
-use super::survey::download_text;
-use crate::management::{Handlers, Request, send_request};
+use super::survey::{download_text, send_node_request};
+use crate::configuration::file::ReplicaList;
+use crate::configuration::read_text;
+use crate::management::{Handlers, Request};
 use crate::{Configuration, NodeConfiguration, RunningController};
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
 use quorumloop_controller::Registry;
 use quorumloop_engine::hash_state;
-use quorumloop_wire::{ClusterId, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{ClusterId, LoopId, WEAK_QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::channel;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the shards that have answered wait for the others.
+const SHARD_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Serialize, Deserialize)]
-struct RunningRequest {
-    generation: u32,
-    /// From [`hash_shards`].
-    shards_hash: u64,
-}
+struct RunningRequest;
 
 impl Request for RunningRequest {
     const NAME: &'static str = "running_configuration";
-    /// The node's file and controller, if it runs an earlier generation with other shards. The text is empty if it needs a download.
-    type Response = Option<(String, RunningController)>;
+    /// The first is from [`hash_command_settings`].
+    type Response = (u64, RunningController);
 }
 
-fn hash_shards(configuration: &Configuration) -> u64 {
-    let shards = configuration.cluster.shards.iter();
-    // Masking keeps a shard's generation, and a loop runs until the nodes have masked it.
-    let words = shards
-        .flat_map(|shard| [shard.id.into(), shard.generation].into_iter().chain(shard.masked_loops.iter().copied()));
-    hash_state(&Vec::from_iter(words.flat_map(u32::to_le_bytes)))
+/// The members of a shard, as the operator's file lists them.
+type ReplicaGroup = Vec<NodeConfiguration>;
+
+/// Covers what selects a command's loops and replicas, and what its signature is bound to. Addresses may differ between hosts.
+fn hash_command_settings(configuration: &Configuration) -> u64 {
+    let cluster = &configuration.cluster;
+    let shards = cluster.shards.iter().map(|shard| {
+        let keys = Vec::from_iter(shard.replicas.iter().map(|&id| configuration.get_node(id).public_key.signing));
+        (shard.id, shard.generation, shard.loops.start, keys)
+    });
+    let sites = configuration.sites.iter().map(|site| (&site.name, &site.id, &site.loops, &site.loop_names));
+    let controller = (&cluster.program.get_description().name, configuration.controller_library.is_some());
+    let settings = (controller, cluster.settings.timing.period_ns, Vec::from_iter(shards), Vec::from_iter(sites));
+    hash_state(&serde_json::to_vec(&settings).expect("the settings have no map"))
 }
 
 /// `configuration` is that of the latest reload.
 pub fn add_running_handler(handlers: &mut Handlers, configuration: Arc<Mutex<Arc<Configuration>>>) {
-    handlers.add_handler(move |RunningRequest { generation, shards_hash }| {
+    handlers.add_handler(move |RunningRequest| {
         let running = configuration.lock().clone();
-        let is_behind = running.plan.generation < generation && hash_shards(&running) != shards_hash;
-        let text = if running.text.len() <= DOWNLOAD_CHUNK_SIZE { &running.text } else { "" };
-        Ok(is_behind.then(|| (text.into(), RunningController::new(&running.cluster))))
+        Ok((hash_command_settings(&running), RunningController::new(&running.cluster)))
     });
 }
 
@@ -77,21 +85,136 @@ pub fn fetch_running_text(
     fetch_confirmed_answer(replicas, move |replica| download_text(&cluster_id, replica, true))
 }
 
-impl Configuration {
-    /// Returns the earlier generation that the replicas still run after `quorumloop apply`, which is the one to send
-    /// commands with. It takes the word of 2 members of the shard that has changed last.
-    pub fn find_running_configuration(&self, registry: &Registry) -> Option<Self> {
-        let shard =
-            self.cluster.shards.iter().max_by_key(|shard| shard.generation).filter(|_| self.plan.generation > 0)?;
-        let request = RunningRequest { generation: self.plan.generation, shards_hash: hash_shards(self) };
-        let (configuration, members) = (self.clone(), shard.replicas.iter().map(|&id| self.get_node(id).clone()));
-        let send = move |member: &NodeConfiguration| send_request(&configuration, member, &request, REQUEST_TIMEOUT);
-        let (mut text, controller) = fetch_confirmed_answer(members.clone(), send).ok()??;
-        if text.is_empty() {
-            text = fetch_running_text(self.cluster.id, members).ok()?;
+/// Returns each answer that 2 members of one of `groups` give, with those groups.
+fn fetch_group_answers(
+    cluster_id: ClusterId,
+    groups: Vec<ReplicaGroup>,
+) -> Result<BTreeMap<u64, (RunningController, Vec<ReplicaGroup>)>> {
+    let (sender, results) = channel();
+    for group in groups {
+        // These threads are not joined, so that a shard which does not answer delays no other.
+        let (sender, send_request) =
+            (sender.clone(), move |it: &_| send_node_request(&cluster_id, it, &RunningRequest));
+        std::thread::Builder::new().spawn(move || {
+            _ = fetch_confirmed_answer(group.clone(), send_request).map(|answer| sender.send((answer, group)));
+        })?;
+    }
+    drop(sender);
+    let (first_result, deadline) = (results.recv(), Instant::now() + SHARD_TIMEOUT);
+    let later_results =
+        std::iter::from_fn(|| results.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok());
+    let mut answers = BTreeMap::new();
+    for ((hash, controller), group) in first_result.into_iter().chain(later_results) {
+        answers.entry(hash).or_insert((controller, Vec::new())).1.push(group);
+    }
+    Ok(answers)
+}
+
+/// Downloads what `group` runs. A replica keeps the address that `replicas` has for it, under which this host reaches it.
+fn download_configuration(
+    (cluster_id, group): (ClusterId, &ReplicaGroup),
+    replicas: &[NodeConfiguration],
+    load_text: impl Fn(&str) -> Result<Configuration>,
+) -> Result<Configuration> {
+    let mut configuration = load_text(&fetch_running_text(cluster_id, group.clone())?)?;
+    for node in &mut configuration.nodes {
+        if let Some(listed) = replicas.iter().find(|other| other.public_key == node.public_key) {
+            (node.address, node.second_address) = (listed.address.clone(), listed.second_address.clone());
         }
-        // The former library may have left this host.
-        let running = Self::load_text(&text, &self.path, registry);
-        running.or_else(|_| Self::parse_with_placeholder(&text, &self.path, controller)).ok()
+    }
+    Ok(configuration)
+}
+
+/// A configuration, and those of its loops whose replicas run it.
+pub struct RunningPart {
+    pub configuration: Configuration,
+    pub loops: BTreeSet<LoopId>,
+    pub source: ConfigurationSource,
+}
+
+/// Where the configuration of a [`RunningPart`] is from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ConfigurationSource {
+    /// The operator's file, whose loops, names and replicas are those that run.
+    ConfirmedFile,
+    /// The operator's file, because no 2 replicas of a shard have answered.
+    UnconfirmedFile,
+    /// Two replicas, because the file differs from what they run.
+    Replicas,
+}
+
+/// Gives each loop to the one of `candidates` that the most members of its shard may run, and of equal ones to the latest.
+fn assign_loops(mut candidates: Vec<(RunningPart, Vec<ReplicaGroup>)>) -> Vec<RunningPart> {
+    candidates.sort_by_key(|(part, _)| Reverse(part.configuration.plan.generation));
+    let mut owners = BTreeMap::<LoopId, (usize, Reverse<usize>)>::new();
+    for (index, (RunningPart { configuration, .. }, groups)) in candidates.iter().enumerate() {
+        for shard in &configuration.cluster.shards {
+            let is_member = |node: &&NodeConfiguration| {
+                shard.replicas.iter().any(|&id| configuration.get_node(id).public_key == node.public_key)
+            };
+            let count = groups.iter().map(|group| group.iter().filter(is_member).count()).max().unwrap_or(0);
+            for loop_id in shard.get_active_loops() {
+                let owner = owners.entry(loop_id).or_insert((count, Reverse(index)));
+                *owner = (count, Reverse(index)).max(*owner);
+            }
+        }
+    }
+    owners.into_iter().for_each(|(loop_id, (_, Reverse(index)))| _ = candidates[index].0.loops.insert(loop_id));
+    candidates.into_iter().map(|(part, _)| part).collect()
+}
+
+/// Returns the configurations with which to command the loops, the latest first. `file` is the result of reading `path`, which
+/// needs no more than the cluster's id and 2 replicas of a shard. Its error is returned only if the replicas give no substitute.
+/// Without `loads_library`, a `controller_library` is replaced by the names that the replicas report.
+pub fn read_running_parts(
+    path: &Path,
+    file: Result<Configuration>,
+    registry: &Registry,
+    loads_library: bool,
+) -> Result<Vec<RunningPart>> {
+    let (cluster_id, groups) = match &file {
+        Ok(file) => {
+            let member_ids =
+                BTreeSet::from_iter(file.cluster.shards.iter().map(|it| BTreeSet::from_iter(&it.replicas)));
+            let list_members = |ids: BTreeSet<_>| ids.into_iter().map(|&id| file.get_node(id).clone()).collect();
+            (file.cluster.id, member_ids.into_iter().map(list_members).collect())
+        }
+        Err(_) => match read_text(path).and_then(|text| ReplicaList::parse_text(&text)) {
+            Ok(list) => (list.cluster_id, list.list_groups()),
+            Err(_) => return file.map(|_| Vec::new()),
+        },
+    };
+    let (replicas, file_hash) = (groups.concat(), file.as_ref().ok().map(hash_command_settings));
+    let mut candidates = Vec::new();
+    for (hash, (controller, groups)) in fetch_group_answers(cluster_id, groups)? {
+        let load_text = |text: &str| {
+            let load_names = || Configuration::parse_with_placeholder(text, path, controller.clone());
+            // The library that the replicas run may have left this host.
+            match loads_library {
+                true => Configuration::load_text(text, path, registry).or_else(|_| load_names()),
+                false => Configuration::parse(text, path, registry).or_else(|_| load_names()),
+            }
+        };
+        let result = match file.as_ref().ok().filter(|_| file_hash == Some(hash)) {
+            Some(file) => Ok((file.clone(), ConfigurationSource::ConfirmedFile)),
+            None => download_configuration((cluster_id, &groups[0]), &replicas, load_text)
+                .map(|configuration| (configuration, ConfigurationSource::Replicas)),
+        };
+        let create_part = |(configuration, source)| RunningPart { configuration, loops: BTreeSet::new(), source };
+        candidates.extend(result.map(|result| (create_part(result), groups)));
+    }
+    if candidates.is_empty() {
+        let (configuration, source) = (file?, ConfigurationSource::UnconfirmedFile);
+        return Ok(vec![RunningPart { loops: configuration.get_loops().collect(), configuration, source }]);
+    }
+    Ok(assign_loops(candidates))
+}
+
+impl Configuration {
+    /// Returns an earlier generation that replicas still run after `quorumloop apply`, if it has other loops or shards.
+    pub fn find_running_configuration(&self, registry: &Registry) -> Option<Self> {
+        let file = (self.plan.generation > 0).then(|| self.clone())?;
+        let parts = read_running_parts(&self.path, Ok(file), registry, true).ok()?;
+        parts.into_iter().map(|part| part.configuration).find(|it| it.plan.generation < self.plan.generation)
     }
 }

@@ -41,6 +41,25 @@ pub struct NodeConfiguration {
 }
 
 impl NodeConfiguration {
+    pub(super) fn new(id: NodeId, kind: NodeKind, table: &NodeTable) -> Self {
+        let NodeTable { name, address, public_key, metrics_address, worker_count, polling, cores, .. } = table.clone();
+        let (device, second_address) = (table.device.clone(), table.second_address.clone());
+        Self {
+            id,
+            name,
+            kind,
+            address,
+            second_address,
+            public_key,
+            metrics_address,
+            worker_count,
+            polling,
+            cores,
+            device,
+            state: table.state,
+        }
+    }
+
     /// Returns the node's address on each network.
     pub fn list_addresses(&self) -> impl Iterator<Item = &Address> + Clone {
         std::iter::once(&self.address).chain(&self.second_address)
@@ -59,22 +78,7 @@ pub fn list_nodes(table: &RootTable) -> Result<Vec<NodeConfiguration>> {
     table.check_table_counts()?;
     let convert_node = |(id, (kind, table)): (NodeId, (NodeKind, &NodeTable))| {
         check_node(kind, table).with_context(|| format!("{kind} {:?}", table.name))?;
-        let NodeTable { name, address, public_key, metrics_address, worker_count, polling, cores, .. } = table.clone();
-        let (device, second_address) = (table.device.clone(), table.second_address.clone());
-        Ok(NodeConfiguration {
-            id,
-            name,
-            kind,
-            address,
-            second_address,
-            public_key,
-            metrics_address,
-            worker_count,
-            polling,
-            cores,
-            device,
-            state: table.state,
-        })
+        Ok(NodeConfiguration::new(id, kind, table))
     };
     let nodes = (0..).zip(table.list_node_tables()).map(convert_node).collect::<Result<Vec<_>>>()?;
     check_network_counts(&nodes)?;
