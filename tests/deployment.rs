@@ -100,6 +100,8 @@ mod telemetry;
 mod throttled_replica;
 #[path = "deployment/timeline.rs"]
 mod timeline;
+#[path = "deployment/trip_delivery.rs"]
+mod trip_delivery;
 #[path = "deployment/trips.rs"]
 mod trips;
 #[path = "deployment/undone_changes.rs"]

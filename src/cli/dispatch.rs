@@ -140,6 +140,14 @@ impl Targets {
         Ok(targets.filter_map(describe_target).collect())
     }
 
+    /// Returns the loops that have the names of an outdated file no longer, if their states are still bound to those.
+    fn find_renamed_loops(&self, part: &RunningPart) -> Option<Vec<LoopId>> {
+        let (file, running) = (part.outdated_file.as_ref()?, &part.configuration.cluster);
+        let is_same =
+            |&id: &LoopId| running.has_loop(id) && running.get_bound_name(id) == file.cluster.get_bound_name(id);
+        self.select_loops(file).ok().filter(|loops| loops.iter().all(is_same))
+    }
+
     /// Returns each of `parts` that has addressed loops, with those in ascending order. A name needs to be in only one.
     pub fn select_parts<'a>(&self, parts: &'a [RunningPart]) -> Result<Vec<(&'a RunningPart, Vec<LoopId>)>> {
         let loops = self.loops.iter().map(|name| Self { loops: vec![name.clone()], ..Self::ALL });
@@ -149,7 +157,10 @@ impl Targets {
         for target in loops.chain(sites).chain(is_all.then_some(Self::ALL)) {
             let (mut first_error, mut is_found) = (None, false);
             for (part, selected) in &mut selections {
-                match target.select_loops(&part.configuration) {
+                match target
+                    .select_loops(&part.configuration)
+                    .or_else(|error| target.find_renamed_loops(part).ok_or(error))
+                {
                     Ok(mut loops) => {
                         loops.retain(|loop_id| part.loops.contains(loop_id));
                         is_found |= !loops.is_empty();

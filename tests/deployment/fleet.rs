@@ -221,6 +221,38 @@ fn a_retry_replaces_an_earlier_command_but_no_later_command_trip_or_reset() {
 }
 
 #[test]
+fn a_set_that_changes_nothing_withdraws_an_earlier_one_but_no_waiting_command() {
+    let mut fleet = Fleet::new(&["north"]);
+    let change = fleet.start_paused_client("set rated_power_kw=1000");
+    let command = fleet.start_paused_client(&format!("dispatch active_power_kw=100 {RUN_VALUES}"));
+    fleet.sites[0].start_nodes();
+    assert!(fleet.sites[0].run_command("rollback --to-file --all", 0).contains("already in effect"));
+    assert_eq!([change, command].map(|client| client.resume_client()["outcome"].take()), ["refused", "confirmed"]);
+}
+
+#[test]
+fn a_retry_loads_the_rows_that_its_file_had_at_the_issue() {
+    let mut fleet = Fleet::new(&["north"]);
+    let write_plan = |fleet: &Fleet, power: i32| {
+        let plan = format!("time,active_power_kw,reactive_power_kvar,mode\n2020-01-01T00:00Z,{power},0,run\n");
+        fs::write(fleet.workstation.get_path("plan.csv"), plan).unwrap();
+    };
+    write_plan(&fleet, 512);
+    let client = fleet.start_paused_client("schedule load plan.csv");
+    write_plan(&fleet, -2000);
+    fleet.sites[0].start_nodes();
+    assert_eq!(client.resume_client()["outcome"], "confirmed");
+    let text = fleet.sites[0].run_command("schedule show", 0);
+    assert!(text.contains(" 512 ") && !text.contains("-2000"), "{text}");
+    assert!(
+        fleet
+            .workstation
+            .run_command("schedule load plan.csv --fleet fleet", 0)
+            .contains("Every row's time has passed")
+    );
+}
+
+#[test]
 fn a_repeated_command_is_not_reported_as_refused_by_a_site_that_has_it() {
     let mut fleet = Fleet::new(&["north"]);
     fleet.sites[0].start_nodes();

@@ -216,3 +216,37 @@ fn a_spreadsheet_of_48_hours_with_named_modes_loads_into_the_inverters() {
     NODE_NAMES[3..].iter().for_each(|name| site.stop_node(name, Signal::TERM));
     assert!(site.run_command("schedule show", 1).contains("replica3 did not answer"));
 }
+
+#[test]
+fn a_schedule_continues_rows_that_are_out_of_range_since_a_set() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    let load_row = |time: i64, power: i32, expected_status| {
+        let text = format!("time,active_power_kw,reactive_power_kvar,mode\n{},{power},0,run", format_timestamp(time));
+        fs::write(site.get_path("schedule.csv"), text).unwrap();
+        site.run_command("schedule load schedule.csv --all", expected_status)
+    };
+    load_row(read_whole_seconds() - HOUR, 1500, 0);
+    site.run_command("set rated_power_kw=1000 --all", 0);
+    assert!(load_row(read_whole_seconds() + HOUR, 1200, 1).contains("1200 is out of range"));
+    assert!(load_row(read_whole_seconds() + HOUR, 900, 0).contains("the previous schedule continues"));
+}
+
+#[test]
+fn the_rows_of_a_schedule_cause_no_write_of_the_checkpoints() {
+    let mut site = Site::new(1);
+    site.edit_configuration("\ncluster_id", "\ncheckpoint_interval_ms = 600000\ncluster_id");
+    site.start_nodes();
+    let start = read_whole_seconds() - SECOND;
+    let rows = (0..600).map(|index| format!("{},{index},0,run\n", format_timestamp(start + index * SECOND)));
+    let text = format!("time,active_power_kw,reactive_power_kvar,mode\n{}", String::from_iter(rows));
+    fs::write(site.get_path("schedule.csv"), text).unwrap();
+    site.run_command("schedule load schedule.csv --all", 0);
+    let (end, mut periods) = (read_system_clock().now + 6 * SECOND, std::collections::BTreeSet::new());
+    wait_until("6 rows", || {
+        periods.insert(site.read_saved_period("replica0"));
+        read_system_clock().now > end
+    });
+    // This replica may be the last to save the command and the first row, and a stall of the host may start an epoch.
+    assert!(periods.len() <= 4, "periods={periods:?}");
+}

@@ -54,7 +54,8 @@ pub(crate) fn describe_action(cluster: &Cluster, command: &Command) -> String {
         delay.map(|count| format!("in {} s", count_seconds(count))),
         setting.duration_period_count.map(|count| format!("for {} s", count_seconds(count))),
         setting.fallback.as_ref().map(|target| format!("then {}", format_values(&cluster.program, names, target))),
-        (setting.sequence_rule != SequenceRule::Label).then(|| format!("sequence {}", setting.sequence)),
+        matches!(setting.sequence_rule, SequenceRule::Increase | SequenceRule::Restart)
+            .then(|| format!("sequence {}", setting.sequence)),
         setting.cancels_pending.then(|| "cancel-pending".into()),
     ];
     Vec::from_iter(parts.into_iter().flatten()).join(", ")

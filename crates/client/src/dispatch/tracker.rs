@@ -9,7 +9,8 @@ use super::request::{self, Activation, Plan, Request, SigningTime};
 use super::{BATCHING_TIMEOUT, BUSY_TIMEOUT, DispatchResult, Outcome, REQUEST_TIMEOUT, to_duration};
 use quorumloop_configuration::management::LOOKUP_TIMEOUT;
 use quorumloop_controller::commands::{
-    self, Action, Command, CommandState, Effect, RANDOM_ID_BIT_COUNT, SignerId, StepTime, Verdict, count_valid_periods,
+    self, Action, Command, CommandState, Effect, Entry, RANDOM_ID_BIT_COUNT, SequenceRule, SignerId, StepTime, Verdict,
+    count_valid_periods,
 };
 use quorumloop_controller::{CommandValues, LoopTime};
 use quorumloop_engine::Timing;
@@ -382,10 +383,17 @@ impl Tracker {
         loop_time.advance(plan.first_period, period_ns, false);
         first_state.advance_to(&loop_time, StepTime { period: plan.first_period, period_ns });
         let changed_precondition = self.find_changed_precondition(&first_state, &plan);
-        let Plan { first_period, requested_start, action, timing_result } = plan;
+        let Plan { first_period, requested_start, mut action, timing_result } = plan;
         self.requested_period = requested_start.map(|(period, _)| period);
         let mut start_period = first_period;
-        if let Action::Set(setting) = &action {
+        if let Action::Set(setting) = &mut action {
+            let is_renewed = |entry: &Entry| (entry.signer, &entry.target) == (signer, &setting.target);
+            if self.value_function.is_some()
+                && setting.sequence_rule == SequenceRule::Label
+                && first_state.started.first().is_some_and(is_renewed)
+            {
+                setting.sequence_rule = SequenceRule::Renewal;
+            }
             self.sequence = Some(setting.sequence);
             start_period = first_period.saturating_add_unsigned(setting.delay_period_count);
         }

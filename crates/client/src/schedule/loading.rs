@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::operators::get_signer_id;
 use quorumloop_controller::commands::{CommandState, Continuation, Schedule, ScheduleState, SignerId};
-use quorumloop_controller::{ArtifactHash, LoopTime};
+use quorumloop_controller::{ArtifactHash, CLOCK_TOLERANCE, LoopTime};
 use quorumloop_engine::Shard;
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::{LoopId, NodeId, SecretKey, Time};
@@ -126,8 +126,10 @@ pub fn load_schedule(
         let shard = get_shard(configuration, loop_id);
         let mut plan_loop = || {
             let (commands, _) = states.find_state(loop_id).map_err(|replies| Outcome::Unreachable { replies })?;
-            let continued =
-                commands.schedule.as_ref().filter(|_| now < first_time && !commands.is_schedule_superseded());
+            let continued = commands
+                .schedule
+                .as_ref()
+                .filter(|_| now - CLOCK_TOLERANCE < first_time && !commands.is_schedule_superseded());
             let mut create_schedule = || {
                 let Some(state) = continued else { return Ok((schedule.clone(), Continuation::Nothing)) };
                 let rows = cache.fetch_schedule(state.hash, shard).map_err(anyhow::Error::msg);

@@ -130,6 +130,8 @@ pub struct RunningPart {
     pub configuration: Configuration,
     pub loops: BTreeSet<LoopId>,
     pub source: ConfigurationSource,
+    /// The operator's file, if it is valid and of an earlier generation. It may have a former name of a loop.
+    pub outdated_file: Option<Configuration>,
 }
 
 /// Where the configuration of a [`RunningPart`] is from.
@@ -200,12 +202,21 @@ pub fn read_running_parts(
             None => download_configuration((cluster_id, &groups[0]), &replicas, load_text)
                 .map(|configuration| (configuration, ConfigurationSource::Replicas)),
         };
-        let create_part = |(configuration, source)| RunningPart { configuration, loops: BTreeSet::new(), source };
+        let create_part = |(configuration, source): (Configuration, _)| {
+            let outdated_file =
+                file.as_ref().ok().filter(|it| it.plan.generation < configuration.plan.generation).cloned();
+            RunningPart { configuration, loops: BTreeSet::new(), source, outdated_file }
+        };
         candidates.extend(result.map(|result| (create_part(result), groups)));
     }
     if candidates.is_empty() {
         let (configuration, source) = (file?, ConfigurationSource::UnconfirmedFile);
-        return Ok(vec![RunningPart { loops: configuration.get_loops().collect(), configuration, source }]);
+        return Ok(vec![RunningPart {
+            loops: configuration.get_loops().collect(),
+            configuration,
+            source,
+            outdated_file: None,
+        }]);
     }
     Ok(assign_loops(candidates))
 }

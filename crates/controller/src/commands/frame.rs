@@ -150,6 +150,8 @@ pub enum SequenceRule {
     Increase,
     /// It replaces that number.
     Restart,
+    /// As `Label`, for a command that only prolongs the one in force. It is no later request than one that waits.
+    Renewal,
 }
 
 const BODY_SIZE: usize = 32;
@@ -366,8 +368,13 @@ impl Command {
                 late_period_count: body.read_start_offset().min(0).unsigned_abs(),
                 duration_period_count: Some(body.duration_period_count.get()).filter(|&count| count != 0),
                 sequence: body.sequence.get(),
-                sequence_rule: *[SequenceRule::Label, SequenceRule::Increase, SequenceRule::Restart]
-                    .get(usize::from(body.sequence_rule))?,
+                sequence_rule: *[
+                    SequenceRule::Label,
+                    SequenceRule::Increase,
+                    SequenceRule::Restart,
+                    SequenceRule::Renewal,
+                ]
+                .get(usize::from(body.sequence_rule))?,
                 cancels_pending: has_flag(CANCELS_PENDING),
                 utc: Some(body.utc.get()).filter(|&utc| utc != 0),
             }),

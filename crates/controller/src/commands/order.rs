@@ -1,6 +1,6 @@
 //! The times by which a request that has waited for its site finds out whether a later one has come first.
 
-use super::{Action, Command};
+use super::{Action, Command, SequenceRule};
 
 /// The low bits of a request's id are random. The others hold the milliseconds from 1970 to its issue.
 pub const RANDOM_ID_BIT_COUNT: u32 = 22;
@@ -39,7 +39,9 @@ impl RequestOrder {
 
     pub(super) fn note_issue(&mut self, command: &Command) {
         let issue_ms = command.id >> RANDOM_ID_BIT_COUNT;
+        let is_renewal = matches!(&command.action, Action::Set(it) if it.sequence_rule == SequenceRule::Renewal);
         if command.is_operator_request
+            && !is_renewal
             && let Some(latest_ms) = self.select_issue_time(&command.action)
             && !(issue_ms..issue_ms + CONCURRENCY_WINDOW_MS).contains(latest_ms)
         {

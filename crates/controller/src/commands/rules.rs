@@ -198,7 +198,9 @@ impl CommandState {
         entry.fallback = setting.fallback.clone().filter(|_| entry.expiry.is_some());
         self.insert_entry(entry, start.clamp(time.get_interval().earliest.min(UTC_MAX), UTC_MAX), time)?;
         if setting.delay_period_count == 0 {
+            let order = self.order;
             self.apply_due_changes(time, step);
+            self.order = order;
             self.note_requested_start(command, setting, time, step);
         }
         Ok(())
@@ -206,6 +208,9 @@ impl CommandState {
 
     /// For a `setting` without a delay.
     fn note_requested_start(&mut self, command: &Command, setting: &Setting, time: &LoopTime, step: StepTime) {
+        if setting.sequence_rule == SequenceRule::Renewal {
+            return;
+        }
         let lateness = setting.late_period_count.saturating_mul(step.period_ns as u64);
         if let Some(utc) = time.find_utc(*command.periods.start(), step.period_ns).or(setting.utc) {
             self.order.note_start(utc.saturating_sub_unsigned(lateness));
@@ -250,7 +255,7 @@ impl CommandState {
 
     fn use_sequence(&mut self, &Setting { sequence, sequence_rule, .. }: &Setting) -> Result<(), Refusal> {
         match sequence_rule {
-            SequenceRule::Label => {}
+            SequenceRule::Label | SequenceRule::Renewal => {}
             SequenceRule::Increase if sequence <= self.last_sequence => {
                 return Err(Refusal::Superseded { sequence, last_sequence: self.last_sequence });
             }

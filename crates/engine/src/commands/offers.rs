@@ -6,8 +6,10 @@ use super::pacing::{OfferPacer, TURN_PERIOD_COUNT, count_time_offer_periods};
 use super::select_command;
 use crate::replica::VisitEffects;
 use crate::{Cluster, Host, Node, Record, Shard};
-use quorumloop_controller::commands::{Action, Command, CommandState, NO_SIGNER, SignerId, SignerIds, StepTime};
-use quorumloop_controller::{COMMAND_SOURCE, OFFSET_TOLERANCE, Program};
+use quorumloop_controller::commands::{
+    Action, Command, CommandState, NO_SIGNER, SignerId, SignerIds, StepTime, get_state_size,
+};
+use quorumloop_controller::{COMMAND_FIELD_COUNT_MAX, COMMAND_SOURCE, OFFSET_TOLERANCE, Program};
 use quorumloop_protocol::{Clock, LoopSet, Replica};
 use quorumloop_wire::{Certificate, LoopId, Period, Sample, Time};
 use std::sync::Arc;
@@ -31,6 +33,8 @@ struct LoopCommands {
     controller_fingerprint: u64,
     /// Of the command part that the mailbox has as certified.
     certified_hash: u64,
+    /// The same from [`hash_without_rows`].
+    urgent_hash: u64,
     /// The period of the last change in that part.
     certified_period: Option<Period>,
     /// The period and the id of the last saved command.
@@ -87,6 +91,7 @@ impl CommandOffers {
             conditions: Box::new(HeldConditions::new()),
             controller_fingerprint: 0,
             certified_hash: 0,
+            urgent_hash: 0,
             certified_period: None,
             saved_command: None,
         };
@@ -137,23 +142,32 @@ impl CommandOffers {
             let has_decided = std::mem::replace(&mut commands.decided_period, decided_period) != decided_period;
             let offer = if has_moved { None } else { commands.select_offer(program, state, has_decided, step) };
             let slot = (loop_id, period, has_decided);
-            let offer = offer.or_else(|| {
-                commands.revocation_pacer.pace_offer(slot, commands.has_revoked_entry, || {
-                    let signers = commands.has_revoked_entry.then(|| self.tables.signers.try_read())?.ok()?;
-                    create_revocation(&program.get_command_state(state), &signers, period)
-                })
-            });
-            let offer = offer.or_else(|| {
-                // The first step of an epoch needs its frame for the time, and so does each turn of a loop that lacks that.
-                let needs_time_offer = || {
-                    let is_turn = (period - index as Period) % count_time_offer_periods(timing) == 0;
-                    let lacks_time = program.get_loop_time(state).find_offset().is_none();
-                    replica.get_starting_loops().contains(index) || is_turn && lacks_time
-                };
-                let demand = program.find_row_demand(state, step).filter(|_| !needs_time_offer());
+            // The first step of an epoch needs its frame for the time, and so does each turn of a loop that lacks that.
+            let needs_time_offer = || {
+                let is_turn = (period - index as Period) % count_time_offer_periods(timing) == 0;
+                let lacks_time = program.get_loop_time(state).find_offset().is_none();
+                replica.get_starting_loops().contains(index) || is_turn && lacks_time
+            };
+            let demand = program.find_row_demand(state, step).filter(|_| !needs_time_offer());
+            let offer_rows = |pacer: &mut OfferPacer| {
                 let is_urgent = demand.is_some_and(|demand| demand.slack < 2 * TURN_PERIOD_COUNT * step.period_ns);
-                commands.row_pacer.pace_offer(slot, is_urgent, || self.tables.create_rows_frame(demand?))
-            });
+                pacer.pace_offer(slot, is_urgent, || self.tables.create_rows_frame(demand?))
+            };
+            // After an outage, this step has no row without that frame. A command can take the next slot.
+            let lacks_row = demand.is_some_and(|demand| demand.slack <= 0) && !commands.has_revoked_entry;
+            let offer = match offer {
+                Some(command) if lacks_row && !command.is_immediate_trip() => {
+                    offer_rows(&mut commands.row_pacer).or(Some(command))
+                }
+                Some(command) => Some(command),
+                None => {
+                    let revocation = commands.revocation_pacer.pace_offer(slot, commands.has_revoked_entry, || {
+                        let signers = commands.has_revoked_entry.then(|| self.tables.signers.try_read())?.ok()?;
+                        create_revocation(&program.get_command_state(state), &signers, period)
+                    });
+                    revocation.or_else(|| offer_rows(&mut commands.row_pacer))
+                }
+            };
             if let Some(command) = offer {
                 let values = &command.encode(program.get_description().command_fields.len())[..];
                 Sample { loop_id, period, source: COMMAND_SOURCE, values }.encode(frames);
@@ -233,7 +247,8 @@ impl CommandOffers {
             let change_period = program.get_command_state(state).find_last_change().map(|(period, _)| period);
             has_new_command = std::mem::replace(&mut commands.certified_period, change_period) != change_period;
             self.mailbox.note_change(index);
-            if change_period.is_some() {
+            let urgent_hash = hash_without_rows(program, state);
+            if std::mem::replace(&mut commands.urgent_hash, urgent_hash) != urgent_hash && change_period.is_some() {
                 host.request_save();
             }
         }
@@ -252,6 +267,19 @@ impl CommandOffers {
         self.mailbox.condition_recurrence_times[index].store(commands.conditions.recurred_at as u64, Relaxed);
         true
     }
+}
+
+/// Hashes the commands in `state` that only a write saves from a power loss. The replicas offer a schedule's rows again, but
+/// a loop without the time needs to know that the last one is next.
+#[cold]
+fn hash_without_rows(program: &Program, state: &[u8]) -> u64 {
+    let mut commands = program.get_command_state(state);
+    if let Some(schedule) = commands.schedule.as_mut().filter(|schedule| schedule.window.times[2] != i64::MAX) {
+        (schedule.window.times, schedule.window.values) = Default::default();
+    }
+    let bytes = &mut [0; get_state_size(COMMAND_FIELD_COUNT_MAX)][..program.get_command_bytes(state).len()];
+    commands.encode(bytes);
+    xxh3_64(bytes)
 }
 
 fn has_timeline_moved(commands: &LoopCommands, clock: Clock) -> bool {

@@ -1,7 +1,7 @@
 use super::*;
 use crate::dispatch::request;
 use quorumloop_controller::LoopTime;
-use quorumloop_controller::commands::{CommandState, Entry, Target};
+use quorumloop_controller::commands::{CommandState, Target};
 
 const TIMING: Timing = Timing { period_ns: 2_000_000, delay_bound_ns: 200_000, sensor_delay_ns: 0 };
 const PERIOD: Period = 1_000_000;

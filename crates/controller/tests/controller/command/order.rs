@@ -129,7 +129,8 @@ fn the_state_keeps_the_latest_issue_of_each_kind_of_request_and_every_effect() {
         (7000, Action::Set(late)),
         (6000, Action::Set(create_timed_setting(20.0, 500, None))),
         (8000, Action::KeepProgram),
-        (9000, Action::SetTime((START + 4) * PERIOD_NS)),
+        (8500, Action::Set(Setting { sequence_rule: SequenceRule::Renewal, ..create_timed_setting(10.0, 0, Some(9)) })),
+        (9000, Action::SetTime((START + 5) * PERIOD_NS)),
     ] {
         let command = Command { id: issue_ms << RANDOM_ID_BIT_COUNT, ..control_loop.sign_action(action) };
         control_loop.apply_command(&command);
