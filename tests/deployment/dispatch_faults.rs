@@ -178,13 +178,12 @@ fn a_correction_with_the_same_activation_stays_in_force() {
 }
 
 #[test]
-fn a_command_for_all_loops_fails_if_the_configuration_lists_too_few() {
+fn a_command_for_all_loops_reaches_those_that_the_configuration_lacks() {
     let site = start_site(8);
     site.edit_configuration("loop_count = 8", "loop_count = 2");
-    for (target, expected_status) in [("--all", 1), ("--site site0", 1), ("--loop 0,1", 0)] {
-        let output = site.run_command(&format_dispatch(target, 0, TRIP), expected_status);
-        assert!(output.contains("took effect on loops 0 to 1"), "{output}");
-        assert_eq!(output.contains("has 8 loops"), expected_status == 1, "{output}");
+    for (target, last_loop) in [("--all", 7), ("--site site0", 7), ("--loop 0,1", 1)] {
+        let output = site.run_command(&format_dispatch(target, 0, TRIP), 0);
+        assert!(output.contains(&format!("took effect on loops 0 to {last_loop} ")), "{output}");
     }
 }
 

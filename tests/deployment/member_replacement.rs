@@ -84,8 +84,8 @@ fn a_running_and_a_lost_replica_are_replaced_without_a_restart() {
     site.command_loop("site0/0", 800, 1);
 
     // The file of generation 0 has 2 of the present members.
-    let text = site.run_command("trip --loop site0/1 --config first.toml", 1);
-    assert!(text.contains("so this file of generation 0 is outdated. Copy the current one."), "{text}");
+    let text = site.run_command("trip --loop site0/1 --config first.toml", 0);
+    assert!(text.contains("took effect on loop 1 ") && text.contains("first.toml differs"), "{text}");
     let status: serde_json::Value =
         serde_json::from_str(&site.run_to_end("status --json --config first.toml", 1).0).unwrap();
     for name in ["replica0", "replica1"] {

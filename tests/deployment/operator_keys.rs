@@ -193,8 +193,9 @@ fn a_loop_that_the_senders_file_names_otherwise_keeps_no_trip_from_the_others() 
     site.edit_configuration("loop_count = 3", "loops = ['a', 'b', 'c']");
     site.start_nodes();
     site.edit_configuration("'b'", "'former'");
-    let output = site.run_command("trip --all", 1);
-    assert!(output.contains("took effect on loops 0, 2") && output.contains("does not verify for site0/b"), "{output}");
+    assert!(site.run_command("trip --loop site0/former", 2).contains("there is no loop"));
+    let output = site.run_command("trip --all", 0);
+    assert!(output.contains("took effect on loops 0 to 2"), "{output}");
 }
 
 #[test]

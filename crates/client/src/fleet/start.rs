@@ -61,7 +61,7 @@ impl CommonStart {
             true => {
                 (now as u64 + (delay + state.delivery_time_max).as_nanos() as u64).next_multiple_of(START_STEP) as Time
             }
-            false => now.max(self.issued_at + delay.as_nanos() as Time),
+            false => self.issued_at + delay.as_nanos() as Time,
         };
         *state.start.get_or_insert(time)
     }
@@ -77,7 +77,7 @@ mod tests {
         let start = CommonStart { issued_at: 0, ..CommonStart::new(&members) };
         start.release_member(&members[0]);
         let time = start.wait_for_start(&members[0], Duration::ZERO, Duration::from_millis(2), Duration::from_secs(60));
-        assert!(time <= read_system_clock().now);
+        assert_eq!(time, 60_000_000_000);
     }
 
     #[test]

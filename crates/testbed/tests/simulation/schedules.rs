@@ -105,3 +105,37 @@ fn a_replica_that_alone_has_the_schedule_soon_offers_its_rows_only_in_turns() {
     assert_eq!(list_mode_changes(&run, 0), EXPECTED_CHANGES[..1], "{run}");
     assert!((17..=17 + 1800 / 64).contains(&count_row_offers(&run, 2)), "{}", count_row_offers(&run, 2));
 }
+
+/// A second has 64 of these periods, so the turns of the rows and of the time offers coincide.
+#[test]
+fn a_loop_without_the_time_leaves_the_period_of_its_time_offer_free() {
+    let keys = format_schedule("to = ['replica2', 'replica3']") + "; period_us = 15625; duration_ms = 12000";
+    let mut faults =
+        Vec::from_iter((0..3).map(|replica| format!("kind = 'restart', node = 'replica{replica}', at_ms = 1000")));
+    faults.push("kind = 'crash', node = 'replica3', at_ms = 1000".into());
+    faults.extend((0..2).map(|replica| {
+        format!("kind = 'clock_offset', node = 'replica{replica}', offset_us = 3.6e9, at_ms = 1001, duration_ms = 1e6")
+    }));
+    let run = Run::simulate(&keys, &faults);
+    let is_time_offer = |(period, record): &(Period, Record)| {
+        let Record::Command(sample) = record else { return false };
+        *period > 400 && Command::decode(sample.values).is_some_and(|it| matches!(it.action, Action::TimeOffer(_)))
+    };
+    assert!(run.get_records(get_replica_node(2)).filter(is_time_offer).count() >= 4, "{run}");
+}
+
+#[test]
+fn after_an_outage_the_present_row_precedes_a_command_that_has_waited() {
+    let commands = "command = [{ at_ms = 2000, delay_ms = 30000, values = [0, 0, 1] }, { at_ms = 10,";
+    let keys = format_schedule("").replace("command = [{ at_ms = 10,", commands);
+    let pauses =
+        [0, 1].map(|replica| format!("kind = 'pause', node = 'replica{replica}', at_ms = 1100, duration_ms = 1200"));
+    let run = Run::simulate(&keys, &pauses);
+    let find_action = |(period, record): (Period, Record)| {
+        let Record::Command(sample) = record else { return None };
+        Some(Command::decode(sample.values)?.action).filter(|_| period > 1140)
+    };
+    let mut actions = Vec::from_iter(run.get_records(get_replica_node(2)).filter_map(find_action));
+    actions.dedup();
+    assert!(matches!(actions[..], [Action::ScheduleRows(_), Action::Set(_), ..]), "{actions:?}");
+}
