@@ -5,7 +5,7 @@ use super::running::fetch_confirmed_answer;
 use super::survey::{download_text, send_node_request};
 use crate::configuration::stored::AppliedFile;
 use crate::{Configuration, NodeConfiguration};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use quorumloop_wire::NodeId;
 
 /// Returns the file that 2 members of the node's first shard run, or `None` if 2 of them run no later generation than

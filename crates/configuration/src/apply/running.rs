@@ -96,7 +96,7 @@ fn fetch_group_answers(
         let (sender, send_request) =
             (sender.clone(), move |it: &_| send_node_request(&cluster_id, it, &RunningRequest));
         std::thread::Builder::new().spawn(move || {
-            _ = fetch_confirmed_answer(group.clone(), send_request).map(|answer| sender.send((answer, group)));
+            _ = fetch_confirmed_answer(group.clone(), send_request).map(|answer| _ = sender.send((answer, group)));
         })?;
     }
     drop(sender);

@@ -7,7 +7,7 @@ use super::select_command;
 use crate::replica::VisitEffects;
 use crate::{Cluster, Host, Node, Record, Shard};
 use quorumloop_controller::commands::{
-    Action, Command, CommandState, NO_SIGNER, SignerId, SignerIds, StepTime, get_state_size,
+    Action, Command, CommandState, NO_SIGNER, RowDemand, SignerId, SignerIds, StepTime, get_state_size,
 };
 use quorumloop_controller::{COMMAND_FIELD_COUNT_MAX, COMMAND_SOURCE, OFFSET_TOLERANCE, Program};
 use quorumloop_protocol::{Clock, LoopSet, Replica};
@@ -142,13 +142,14 @@ impl CommandOffers {
             let has_decided = std::mem::replace(&mut commands.decided_period, decided_period) != decided_period;
             let offer = if has_moved { None } else { commands.select_offer(program, state, has_decided, step) };
             let slot = (loop_id, period, has_decided);
-            // The first step of an epoch needs its frame for the time, and so does each turn of a loop that lacks that.
-            let needs_time_offer = || {
+            // The first step of an epoch needs its frame for the time. Rows could recur in each turn of a later time offer, so they
+            // leave that free too, unless a loop with the time needs them at once.
+            let needs_time_offer = |demand: &RowDemand| {
                 let is_turn = (period - index as Period) % count_time_offer_periods(timing) == 0;
                 let lacks_time = program.get_loop_time(state).find_offset().is_none();
-                replica.get_starting_loops().contains(index) || is_turn && lacks_time
+                replica.get_starting_loops().contains(index) || is_turn && (lacks_time || demand.slack > step.period_ns)
             };
-            let demand = program.find_row_demand(state, step).filter(|_| !needs_time_offer());
+            let demand = program.find_row_demand(state, step).filter(|demand| !needs_time_offer(demand));
             let offer_rows = |pacer: &mut OfferPacer| {
                 let is_urgent = demand.is_some_and(|demand| demand.slack < 2 * TURN_PERIOD_COUNT * step.period_ns);
                 pacer.pace_offer(slot, is_urgent, || self.tables.create_rows_frame(demand?))
