@@ -12,6 +12,7 @@ mod leaving;
 mod member_changes;
 mod messages;
 mod options;
+mod replica_list;
 mod restore;
 mod running;
 mod summary;

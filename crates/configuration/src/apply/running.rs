@@ -1,8 +1,8 @@
 //! Lets an operator command the loops while the file differs from what the replicas run: it may be outdated, have an edit that
 //! awaits `apply`, or be a generation ahead of some or all of the shards.
 
+use super::replica_list::ReplicaList;
 use super::survey::{download_text, send_node_request};
-use crate::configuration::file::ReplicaList;
 use crate::configuration::read_text;
 use crate::management::{Handlers, Request};
 use crate::{Configuration, NodeConfiguration, RunningController};

@@ -41,7 +41,7 @@ pub struct NodeConfiguration {
 }
 
 impl NodeConfiguration {
-    pub(super) fn new(id: NodeId, kind: NodeKind, table: &NodeTable) -> Self {
+    pub(crate) fn new(id: NodeId, kind: NodeKind, table: &NodeTable) -> Self {
         let NodeTable { name, address, public_key, metrics_address, worker_count, polling, cores, .. } = table.clone();
         let (device, second_address) = (table.device.clone(), table.second_address.clone());
         Self {
