@@ -172,6 +172,17 @@ fn an_endless_log_costs_its_peers_little_memory_and_hides_no_entry() {
 }
 
 #[test]
+fn a_restore_has_an_entry() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    site.run_command("backup saved", 0);
+    site.run_command("restore saved", 0);
+    wait_until("the entry", || {
+        String::from_utf8_lossy(&site.create_command("audit").output().unwrap().stdout).contains("restored a backup")
+    });
+}
+
+#[test]
 fn a_time_of_day_in_to_follows_the_one_in_from() {
     let mut site = Site::new(1);
     site.write_audit_logs(&NODE_NAMES[2..], 1);

@@ -1,14 +1,16 @@
 //! A replica that lies on the management channel, beside three correct ones.
 
 use super::dispatch_proxy::{read_message, write_message};
-use super::{Site, wait_until};
+use super::{Site, run_with_timeout, wait_until};
 use quorumloop_configuration::keys::read_key_file;
-use quorumloop_wire::Keyring;
+use quorumloop_wire::{Digest, Keyring};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::fs;
 use std::net::{TcpListener, TcpStream};
+use std::process::Command;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 impl Site {
     /// Stops `replica3`, and answers in its place with `create_response`, which gets a request's name and arguments.
@@ -38,6 +40,10 @@ impl Site {
             }
         });
     }
+}
+
+fn encode_hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 fn create_generation_report(running_generation: Option<u32>) -> Value {
@@ -100,4 +106,80 @@ fn a_dry_run_gives_no_replica_a_signed_table() {
     let text = String::from_utf8((0..digits.len()).step_by(2).map(parse_byte).collect()).unwrap();
     let signatures = Vec::from_iter(text.lines().filter(|line| line.starts_with("signature = ")));
     assert_eq!(signatures, [r#"signature = """#; 3]);
+}
+
+/// Returns the applied file `text` with predecessors whose loops' names take 3 GiB.
+fn create_expanding_file(text: &str) -> String {
+    let table = &text.parse::<toml::Table>().unwrap()["applied"];
+    let parse_json = |table: &toml::Value| serde_json::from_str::<Value>(table["json"].as_str().unwrap()).unwrap();
+    let (mut header, mut descriptor) = (parse_json(&table["plan"]), parse_json(&table["shard"][0]));
+    let program = &descriptor["program"];
+    let layout = json!({
+        "controller": program["controller"], "state_size": program["state_size"], "period_ns": program["period_ns"],
+        "version": program["checkpoint_version"], "sites": [["site0", { "start": 0, "end": 999_999 }, 0]], "shards": []
+    });
+    descriptor["predecessors"] = vec![json!({ "layout": layout, "retention": null }); 60].into();
+    header["descriptors_digest"] = encode_hex(&Digest::compute(&[descriptor.to_string().as_bytes()]).0).into();
+    let settings = &text[..text.find("[applied").unwrap()];
+    format!(
+        "{settings}[applied.plan]\njson = '{header}'\nsignature = ''\n[[applied.shard]]\njson = '{descriptor}'\nsignature = ''\n"
+    )
+}
+
+#[test]
+fn an_unsigned_file_of_one_replica_is_not_expanded() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    let text = create_expanding_file(&fs::read_to_string(site.get_path("data/replica3/applied.toml")).unwrap());
+    site.start_liar(move |name, _| match name {
+        "generation" => create_generation_report(Some(0)),
+        "download_configuration" => json!({ "Ok": encode_hex(text.as_bytes()) }),
+        _ => json!({ "Ok": "Live" }),
+    });
+    site.edit_configuration("loop_count = 1", "loop_count = 2");
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"ulimit -d 1500000 && exec "$0" apply --dry-run --config quorumloop.toml"#]);
+    let output = run_with_timeout(command.arg(env!("CARGO_BIN_EXE_quorumloop")).current_dir(&site.directory));
+    assert!(output.status.success(), "{output:?}");
+}
+
+/// The liar answers every request but `generation` in one way, whatever its name. That one keeps it among the running nodes.
+fn check_commands_beside_liar(create_response: fn() -> Value) {
+    let mut site = Site::new(1);
+    site.run_command("key add alice --actions trip", 0);
+    fs::copy(site.get_path("quorumloop.toml"), site.get_path("former.toml")).unwrap();
+    site.start_nodes();
+    site.start_liar(
+        move |name, _| if name == "generation" { create_generation_report(Some(0)) } else { create_response() },
+    );
+    site.run_command("trip --all", 0);
+    wait_until("the trip in the status", || site.run_command("status", 1).contains("TRIPPED"));
+    site.run_command("schedule show", 0);
+    site.run_command("backup saved", 0);
+    wait_until("the trip in the audit log", || {
+        let output = site.create_command("audit").output().unwrap();
+        output.status.success() && String::from_utf8_lossy(&output.stdout).contains("trip    in effect")
+    });
+    site.run_command("key revoke alice", 0);
+    site.run_command("apply", 1);
+    let output = site.run_command("trip --all --key-file keys/alice.key --config former.toml", 1);
+    assert!(output.contains("revoked or unknown"), "{output}");
+}
+
+#[test]
+fn commands_work_beside_a_replica_that_refuses_each_request() {
+    check_commands_beside_liar(|| json!({ "Err": "no" }));
+}
+
+#[test]
+fn commands_work_beside_a_replica_whose_responses_are_oversized() {
+    check_commands_beside_liar(|| json!({ "Ok": "00".repeat(3 << 20) }));
+}
+
+#[test]
+fn commands_work_beside_a_replica_that_sends_an_endless_file_slowly() {
+    check_commands_beside_liar(|| {
+        std::thread::sleep(Duration::from_secs(3));
+        json!({ "Ok": "00".repeat(1 << 20) })
+    });
 }

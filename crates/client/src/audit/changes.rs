@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 const GENERATION: &str = "generation";
-/// A description names at most this many items.
-const ITEM_COUNT_MAX: usize = 20;
+const RESTORE: &str = "backup";
+/// A description names at most this many items, which is enough for replacing every key.
+const ITEM_COUNT_MAX: usize = 600;
 /// A longer list of loop names is shown as its hash.
 const NAMES_LENGTH_MAX: usize = 80;
 
@@ -36,6 +37,9 @@ impl ConfigurationSummary {
             ("controller".into(), format!("{} version {} ({fingerprint:016x})", description.name, description.version)),
             ("period_us".into(), (cluster.settings.timing.period_ns / 1000).to_string()),
         ]);
+        if let restore_id @ 1.. = configuration.plan.get_restore_id() {
+            items.insert(RESTORE.into(), format!("{restore_id:016x}"));
+        }
         for operator in configuration.operators.get_operators() {
             let actions = Vec::from_iter(operator.actions.iter().map(|action| action.get_name())).join(", ");
             let sites = operator.sites.as_ref().map_or("all sites".into(), |sites| sites.join(", "));
@@ -68,6 +72,9 @@ impl ConfigurationSummary {
     pub fn create_record(&self, previous: &Self, time: Time) -> Option<Record> {
         let describe_item = |name: &String| match (previous.0.get(name), self.0.get(name)) {
             (old, new) if old == new => None,
+            // An earlier release has left this item out, and a restore always starts a generation.
+            (_, Some(_)) if name == RESTORE => (previous.0.get(GENERATION) != self.0.get(GENERATION))
+                .then(|| "restored a backup, which replaces the loops' states".into()),
             (None, Some(new)) => Some(format!("added {name}: {new}")),
             (_, Some(new)) => Some(format!("{name}: {new}")),
             (_, None) => Some(format!("removed {name}")),

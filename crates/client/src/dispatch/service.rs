@@ -117,6 +117,7 @@ impl Service {
         let node = &(self.context.read_node)();
         let mut intake = Intake {
             node,
+            context: &self.context,
             operator,
             artifacts: &self.artifacts,
             valid_schedules: BTreeSet::new(),
@@ -171,6 +172,7 @@ impl Service {
 /// Checks and submits the commands of one request, which `operator` has signed.
 struct Intake<'a> {
     node: &'a Node,
+    context: &'a ServiceContext,
     operator: &'a Operator,
     artifacts: &'a ArtifactStore,
     /// Each with a loop's program and its present schedule.
@@ -298,6 +300,7 @@ impl<'a> Intake<'a> {
                 bail!("the artifact {hash:.12} is no program")
             };
             program.check_parameters()?;
+            self.context.check_controller_switch(former, &program)?;
             let state = self.find_saved_state(former, loop_id);
             ensure!(
                 state.map_or(Ok(true), |state| program.keeps_latching_values(former, loop_id, state))?,

@@ -4,7 +4,7 @@
 
 use super::host_edits::{check_revoked_keys, select_texts_of};
 use super::messages::Bytes;
-use super::survey::{NodeView, Survey};
+use super::survey::{Survey, fetch_certificates};
 use crate::configuration::file::RootTable;
 use crate::configuration::plan::compute_source_hash;
 use crate::configuration::stored::AppliedFile;
@@ -105,16 +105,17 @@ fn fetch_newest_certificates(
     let replicas = Vec::from_iter(survey.views.iter().filter(|view| view.node.kind == NodeKind::Replica));
     let keys = replicas.iter().map(|view| (view.node.id, view.node.public_key));
     let keyring = &Keyring::new(cluster.id, NodeId::MAX, operator_key, keys)?;
-    let fetch_valid_certificates = |view: &&NodeView| {
-        let (mut certificates, mut opener) =
-            (view.fetch_certificates(cluster.get_loop_id_end(), operator_key)?, CertificateOpener::default());
+    let results = fetch_certificates(&replicas, cluster.get_loop_id_end(), operator_key);
+    let select_valid_certificates = |result: &Result<BTreeMap<LoopId, Vec<u8>>>| {
+        let mut certificates = result.as_ref().map_err(|error| anyhow::anyhow!("{error:#}"))?.clone();
+        let mut opener = CertificateOpener::default();
         certificates.retain(|&loop_id, _| cluster.get_sites().find_name(loop_id).is_some());
         certificates.retain(|&loop_id, bytes| opener.is_certified(cluster, keyring, loop_id, bytes));
         anyhow::Ok(certificates)
     };
     let (mut newest, mut errors) = (BTreeMap::<_, (Vec<u8>, usize)>::new(), Vec::new());
     let get_position = |bytes: &[u8]| Certificate::parse_checkpoint(bytes).ok().map(|checkpoint| checkpoint.id);
-    for (view, result) in replicas.iter().zip(map_in_parallel(&replicas, CLIENT_THREAD_COUNT, fetch_valid_certificates))
+    for (view, result) in replicas.iter().zip(map_in_parallel(&results, CLIENT_THREAD_COUNT, select_valid_certificates))
     {
         let result =
             result.map_err(|error| errors.push(format!("{}: {}", view.node.name, format!("{error:#}").escape_debug())));
@@ -232,7 +233,12 @@ pub fn create_backup(
     let is_free = !directory.exists() || directory.read_dir().is_ok_and(|mut entries| entries.next().is_none());
     ensure!(is_free, "{} exists and is not an empty directory: name a new one", directory.display());
     let (cluster, mut files) = (&configuration.cluster, read_companion_files(configuration)?);
-    let survey = &Survey::new(&configuration.nodes, &cluster.id, &configuration.data_directory);
+    let survey = &Survey::new(
+        &configuration.nodes,
+        &cluster.id,
+        configuration.operator_public_key,
+        &configuration.data_directory,
+    );
     check_generation(configuration, survey)?;
     check_keys(configuration, survey)?;
     let (deadline, is_running) = (Instant::now() + CHECKPOINT_TIMEOUT, survey.views.iter().any(|view| view.is_running));

@@ -45,11 +45,8 @@ pub fn distribute_file(
     let mut results = Vec::new();
     while let Some(view) = views.get(results.len()).filter(|_| !results.last().is_some_and(Result::is_ok)) {
         let result = upload_file(view, &file.text, operator_key);
-        let is_rival = |other: AppliedFile| {
-            file.check_succession(&other).is_err()
-                && other.table.verify_signature(&file.cluster_id, &file.operator_public_key).is_ok()
-        };
-        if result.is_err() && view.download_file().is_ok_and(is_rival) {
+        let is_rival = |other: AppliedFile| file.check_succession(&other).is_err();
+        if result.is_err() && view.fetch_signed_file(file).is_some_and(is_rival) {
             return None;
         }
         results.push(result);

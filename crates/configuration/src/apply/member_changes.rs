@@ -5,7 +5,7 @@ use super::activation::Activation;
 use super::distribution::{describe_lack, distribute_file, sort_views};
 use super::messages::{GenerationReport, HandoverRequest, Order, split_bytes};
 use super::summary::describe_shards;
-use super::survey::{NodeView, Survey};
+use super::survey::{NodeView, Survey, fetch_certificates};
 use crate::configuration::file::RootTable;
 use crate::configuration::list_examples;
 use crate::configuration::members::{MemberMove, Replicas};
@@ -204,16 +204,17 @@ impl<'a> MemberChanges<'a> {
     /// Returns what each of `node_ids` answers, with the certificates that it has saved afterwards.
     fn collect_answers(&self, node_ids: &BTreeSet<NodeId>, evidence: &mut [(&Shard, JoinEvidence)]) {
         let views = Vec::from_iter(node_ids.iter().filter_map(|id| self.views.get(id)).filter(|view| view.is_running));
-        let fetch_answer = |view: &&&NodeView| {
+        let fetch_acknowledgements = |view: &&&NodeView| {
             let report = view.fetch_report().ok()?;
             view.send_order(&Order::SaveCertificates, self.operator_key).ok()?;
-            let certificates =
-                view.fetch_certificates(self.configuration.cluster.get_loop_id_end(), self.operator_key).ok()?;
-            Some((view.node.id, report.acknowledgements, certificates))
+            Some(report.acknowledgements)
         };
-        for (node_id, acknowledgements, certificates) in
-            map_in_parallel(&views, CLIENT_THREAD_COUNT, fetch_answer).into_iter().flatten()
-        {
+        let answers = views.iter().zip(map_in_parallel(&views, CLIENT_THREAD_COUNT, fetch_acknowledgements));
+        let (views, acknowledgements): (Vec<&NodeView>, Vec<_>) =
+            answers.filter_map(|(&&view, answer)| Some((view, answer?))).unzip();
+        let results = fetch_certificates(&views, self.configuration.cluster.get_loop_id_end(), self.operator_key);
+        for ((view, acknowledgements), result) in views.iter().zip(acknowledgements).zip(results) {
+            let (node_id, Ok(certificates)) = (view.node.id, result) else { continue };
             for (shard, evidence) in &mut *evidence {
                 if let Some(acknowledgement) = acknowledgements.get(&shard.id) {
                     evidence.store_answer(node_id, acknowledgement, |loop_id| {

@@ -7,6 +7,7 @@ mod backup;
 mod base;
 mod catch_up;
 mod distribution;
+mod downloads;
 mod host_edits;
 mod leaving;
 mod member_changes;
@@ -52,7 +53,7 @@ use serde::Serialize;
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::Path;
-use survey::{NodeView, Survey};
+use survey::{NodeView, Survey, fetch_certificates};
 
 #[derive(Debug, Serialize)]
 pub struct ApplyOutcome {
@@ -101,7 +102,7 @@ fn check_conversions(configuration: &Configuration, survey: &Survey, operator_ke
     // By loop: the number of its states, and why those that fail do.
     let (mut results, state) = (BTreeMap::<_, (usize, Vec<_>)>::new(), &mut vec![0; layout.state_size]);
     for certificates in
-        replicas.filter_map(|view| view.fetch_certificates(cluster.get_loop_id_end(), operator_key).ok())
+        fetch_certificates(&Vec::from_iter(replicas), cluster.get_loop_id_end(), operator_key).into_iter().flatten()
     {
         for (loop_id, bytes) in certificates {
             let (Some(predecessors), Ok(certificate)) =
@@ -261,7 +262,12 @@ fn replace_members(
     output: &mut dyn Write,
 ) -> Result<bool> {
     let Revision { outcome, configuration, operator_key, .. } = revision;
-    let survey = Survey::new(&configuration.nodes, &configuration.cluster.id, &configuration.data_directory);
+    let survey = Survey::new(
+        &configuration.nodes,
+        &configuration.cluster.id,
+        configuration.operator_public_key,
+        &configuration.data_directory,
+    );
     let mut changes = MemberChanges::new(
         configuration.clone(),
         &survey,
@@ -303,7 +309,7 @@ fn apply_revision(
     let key_path = options.key_path.clone().unwrap_or(get_key_path(&path.with_file_name(""), OPERATOR_NAME));
     let operator_key = &read_key_file(&key_path, OPERATOR_NAME, &table.operator_public_key)?;
 
-    let survey = &Survey::new(nodes, &table.cluster_id, &table.get_data_directory(path));
+    let survey = &Survey::new(nodes, &table.cluster_id, table.operator_public_key, &table.get_data_directory(path));
     let backup = options.backup_directory.as_deref().map(Backup::read_from_directory).transpose()?;
     let mut options = options.clone();
     if let (Some(backup), None) = (backup.as_ref().zip(options.backup_directory.as_deref()), &options.base_path) {
@@ -441,7 +447,8 @@ fn apply_revision(
     let mut former_nodes = Vec::from_iter(former_nodes.into_values());
     check_moved_nodes(&former_nodes, survey, table)?;
     former_nodes.retain(|former| nodes.iter().all(|node| node.name != former.name));
-    let former_survey = &Survey::new(&former_nodes, &table.cluster_id, &table.get_data_directory(path));
+    let former_survey =
+        &Survey::new(&former_nodes, &table.cluster_id, table.operator_public_key, &table.get_data_directory(path));
     let (mut views, removed_views): (Vec<_>, Vec<_>) =
         survey.views.iter().chain(&former_survey.views).partition(|view| plan.node_ids.contains_key(&view.node.name));
     sort_views(&mut views, base);
@@ -463,7 +470,12 @@ fn apply_revision(
         activation.find_restarting_names().filter(|_| !options.allows_restart && !options.defers_activation);
     if options.is_dry_run {
         if has_replacements {
-            let survey = Survey::new(&configuration.nodes, &table.cluster_id, &configuration.data_directory);
+            let survey = Survey::new(
+                &configuration.nodes,
+                &table.cluster_id,
+                table.operator_public_key,
+                &configuration.data_directory,
+            );
             MemberChanges::new(
                 configuration.clone(),
                 &survey,

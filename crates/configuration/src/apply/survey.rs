@@ -1,12 +1,17 @@
 //! Finds out which generation the nodes have, and what their replicas have saved.
 
+use super::downloads::{
+    READ_LIMITS, compute_plausible_size, download_texts, find_applied_table, read_certificate_chunks, read_chunks,
+};
 use super::messages::{
-    Bytes, ChangeOrder, DOWNLOAD_CHUNK_SIZE, DownloadRequest, FILE_SIZE_MAX, GenerationReport, GenerationRequest,
-    Order, SignedChange, SignedOrder, Transition, hash_key, read_certificates,
+    Bytes, ChangeOrder, FILE_SIZE_MAX, GenerationReport, GenerationRequest, Order, SignedChange, SignedOrder,
+    Transition, hash_key, read_certificates,
 };
 use crate::configuration::plan::{Descriptor, Plan};
 use crate::configuration::stored::AppliedFile;
-use crate::management::{CLIENT_THREAD_COUNT, Request, repeat_call_while_busy, send_cluster_request};
+use crate::management::{
+    CLIENT_THREAD_COUNT, NodeReader, Request, read_from_cluster_nodes, repeat_call_while_busy, send_cluster_request,
+};
 use crate::parallel::map_in_parallel;
 use crate::{NodeConfiguration, NodeKind};
 use anyhow::{Context, Result, bail, ensure};
@@ -29,17 +34,23 @@ pub fn send_node_request<R: Request>(
 
 /// Returns the file that `node` runs if `selects_running`, or else its newest one.
 pub fn download_text(cluster_id: &ClusterId, node: &NodeConfiguration, selects_running: bool) -> Result<String> {
-    let mut bytes = Vec::new();
-    loop {
-        let request = DownloadRequest { offset: bytes.len(), selects_running };
-        let Bytes(chunk) = send_node_request(cluster_id, node, &request)?;
-        bytes.extend(&chunk);
-        ensure!(bytes.len() <= FILE_SIZE_MAX, "its file has more than {FILE_SIZE_MAX} bytes");
-        // Only the last chunk is short, so a faulty node cannot prolong this with small ones.
-        if chunk.len() < DOWNLOAD_CHUNK_SIZE {
-            return Ok(String::from_utf8(bytes)?);
-        }
-    }
+    read_chunks(selects_running, FILE_SIZE_MAX, |request| send_node_request(cluster_id, node, request))
+}
+
+/// Returns the saved certificates of loops below `loop_id_end`, unverified, for each of the replicas `views`.
+pub fn fetch_certificates(
+    views: &[&NodeView],
+    loop_id_end: LoopId,
+    operator_key: &SecretKey,
+) -> Vec<Result<BTreeMap<LoopId, Vec<u8>>>> {
+    let Some(cluster_id) = views.first().map(|view| view.cluster_id) else { return Vec::new() };
+    let nodes = Vec::from_iter(views.iter().map(|view| view.node));
+    let read_replica =
+        |reader: &NodeReader| match views.iter().find(|view| view.node == reader.node && !view.is_running) {
+            Some(stopped_view) => read_certificates(&stopped_view.data_directory, cluster_id),
+            None => read_certificate_chunks(reader, cluster_id, loop_id_end, operator_key),
+        };
+    read_from_cluster_nodes(cluster_id, &nodes, |_| 0, READ_LIMITS, read_replica)
 }
 
 /// One node of the file, as far as the operator's host can see it.
@@ -49,12 +60,14 @@ pub struct NodeView<'a> {
     /// The node has answered. Otherwise `report` is from its data directory, if that is on this host.
     pub is_running: bool,
     report: Option<GenerationReport>,
+    /// A running replica's newest file, from [`download_texts`].
+    text: Option<String>,
     data_directory: PathBuf,
 }
 
 impl<'a> NodeView<'a> {
     fn new(node: &'a NodeConfiguration, cluster_id: &'a ClusterId, data_directory: PathBuf) -> Self {
-        let mut view = Self { node, cluster_id, is_running: false, report: None, data_directory };
+        let mut view = Self { node, cluster_id, is_running: false, report: None, text: None, data_directory };
         view.report = view.fetch_report().ok();
         view.is_running = view.report.is_some();
         view.report = view.report.take().or_else(|| {
@@ -96,47 +109,56 @@ impl<'a> NodeView<'a> {
         self.report.as_ref()?.running_generation
     }
 
+    /// A running replica's file is that of the survey.
     pub fn download_file(&self) -> Result<AppliedFile> {
         if !self.is_running {
             return AppliedFile::read_from_directory(&self.data_directory, self.cluster_id).context("it has no file");
         }
-        AppliedFile::parse_text(&download_text(self.cluster_id, self.node, false)?)?
-            .context("its file has no table `applied`")
+        let text = match self.node.kind {
+            NodeKind::Replica => self.text.clone().context("it has sent no file that is signed or that a peer has")?,
+            _ => download_text(self.cluster_id, self.node, false)?,
+        };
+        AppliedFile::parse_text(&text)?.context("its file has no table `applied`")
     }
 
-    /// Returns the replica's saved certificates of loops below `loop_id_end`, unverified.
-    pub fn fetch_certificates(
-        &self,
-        loop_id_end: LoopId,
-        operator_key: &SecretKey,
-    ) -> Result<BTreeMap<LoopId, Vec<u8>>> {
-        if !self.is_running {
-            return read_certificates(&self.data_directory, self.cluster_id);
-        }
-        let (mut certificates, mut first_loop) = (BTreeMap::new(), 0);
-        loop {
-            let mut chunk = self.send_order(&Order::ReadCertificates { first_loop }, operator_key)?;
-            chunk.retain(|loop_id, _| (first_loop..loop_id_end).contains(loop_id));
-            let Some((&last_loop, _)) = chunk.last_key_value() else { return Ok(certificates) };
-            first_loop = last_loop + 1;
-            certificates.extend(chunk.into_iter().map(|(loop_id, Bytes(bytes))| (loop_id, bytes)));
-        }
+    /// Returns the node's present file, if the key that has signed `own_file` has signed that too.
+    pub fn fetch_signed_file(&self, own_file: &AppliedFile) -> Option<AppliedFile> {
+        let text = match self.is_running {
+            true => read_chunks(false, compute_plausible_size(own_file.text.len()), |it| self.send_request(it)).ok()?,
+            false => self.download_file().ok()?.text,
+        };
+        find_applied_table(&text)?.verify_signature(self.cluster_id, &own_file.operator_public_key).ok()?;
+        AppliedFile::parse_text(&text).ok()?
     }
 }
 
 pub struct Survey<'a> {
     /// The replicas first.
     pub views: Vec<NodeView<'a>>,
+    cluster_id: &'a ClusterId,
+    operator_key: PublicKey,
 }
 
 impl<'a> Survey<'a> {
     /// It leaves out the lost ones of `nodes`.
-    pub fn new(nodes: &'a [NodeConfiguration], cluster_id: &'a ClusterId, data_directory: &Path) -> Self {
+    pub fn new(
+        nodes: &'a [NodeConfiguration],
+        cluster_id: &'a ClusterId,
+        operator_key: PublicKey,
+        data_directory: &Path,
+    ) -> Self {
         let mut nodes = Vec::from_iter(nodes.iter().filter(|node| !node.is_lost()));
         nodes.sort_by_key(|node| (node.kind != NodeKind::Replica, &node.name));
         let create_view =
             |&node: &&'a NodeConfiguration| NodeView::new(node, cluster_id, data_directory.join(&node.name));
-        Self { views: map_in_parallel(&nodes, CLIENT_THREAD_COUNT, create_view) }
+        let mut views = map_in_parallel(&nodes, CLIENT_THREAD_COUNT, create_view);
+        let replica_views =
+            Vec::from_iter(views.iter_mut().filter(|view| view.is_running && view.node.kind == NodeKind::Replica));
+        let replicas = Vec::from_iter(replica_views.iter().map(|view| view.node));
+        for (view, text) in replica_views.into_iter().zip(download_texts(cluster_id, &operator_key, &replicas, false)) {
+            view.text = text;
+        }
+        Self { views, cluster_id, operator_key }
     }
 
     pub fn has_report(&self) -> bool {
@@ -205,12 +227,13 @@ impl<'a> Survey<'a> {
         let is_behind = |view: &&NodeView| {
             view.node.kind == NodeKind::Replica && view.find_running_generation().is_some_and(|it| it < generation)
         };
-        let views = Vec::from_iter(self.views.iter().filter(is_behind));
-        let download_file = |view: &&'_ NodeView<'a>| {
-            let file = AppliedFile::parse_text(&download_text(view.cluster_id, view.node, true).ok()?).ok()??;
-            (file.plan.generation < generation).then_some((&*view.node.name, file))
+        let replicas = Vec::from_iter(self.views.iter().filter(is_behind).map(|view| view.node));
+        let parse_file = |(replica, text): (&&'a NodeConfiguration, Option<String>)| {
+            let file = AppliedFile::parse_text(&text?).ok()??;
+            (file.plan.generation < generation).then_some((&*replica.name, file))
         };
-        let files = Vec::from_iter(map_in_parallel(&views, CLIENT_THREAD_COUNT, download_file).into_iter().flatten());
+        let texts = download_texts(self.cluster_id, &self.operator_key, &replicas, true);
+        let files = Vec::from_iter(replicas.iter().zip(texts).filter_map(parse_file));
         let list_holders = |file: &AppliedFile| {
             BTreeSet::from_iter(files.iter().filter(|(_, other)| other.plan == file.plan).map(|&(name, _)| name))
         };
