@@ -21,6 +21,8 @@ const DEFAULT_TIMEOUT_MS: u32 = 500;
 const DEFAULT_REVERT_TIMEOUT_S: u32 = 3;
 const DEFAULT_HEARTBEAT_TIMEOUT_S: u32 = 3;
 const DEFAULT_OPENING_DELAY_MS: u32 = 200;
+/// The equipment's own responses to the grid, each with the measurement that it changes.
+pub(crate) const GRID_MODELS: [(u16, &str); 4] = [(705, "Var"), (706, "W"), (711, "W"), (712, "Var")];
 /// The entry of a setpoint that no point takes.
 const UNUSED: &str = "unused";
 
@@ -202,6 +204,12 @@ impl EquipmentGroup {
             SetpointMapping::Function(function) => Some(&**function),
             SetpointMapping::Switch(_) => None,
         })
+    }
+
+    /// Returns whether one of the declared grid functions adds to the power that `function` measures.
+    pub(crate) fn has_grid_response(&self, function: &Function) -> bool {
+        let mut declared = GRID_MODELS.iter().filter(|(model_id, _)| self.grid_model_ids.contains(model_id));
+        declared.any(|(_, name)| function.measurement.is_some_and(|point| point.name == *name))
     }
 
     pub(crate) fn list_switches(&self) -> impl Iterator<Item = &Switch> {

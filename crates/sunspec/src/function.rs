@@ -18,7 +18,9 @@ pub const ENABLED: i128 = 1;
 /// A scale factor is refused unless `limit` is at least this many counts.
 const LIMIT_COUNT_MIN: i128 = 100;
 /// The share of `limit` by which a read-back or a measurement may differ from the setpoint.
-const TOLERANCE: f32 = 0.03;
+pub const TOLERANCE: f32 = 0.03;
+/// The share of `limit` that the proof of commissioning uses.
+pub const TEST_SHARE: f32 = 0.05;
 
 #[derive(Clone)]
 pub struct Function {

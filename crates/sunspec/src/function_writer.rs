@@ -39,6 +39,8 @@ pub struct FunctionWriter {
     pub scale_factor: i32,
     /// The measurement for a setpoint of 1, if it is known.
     gain: Option<f64>,
+    /// The equipment's own response to the grid may outweigh the setpoint, so the power's sign says nothing.
+    has_grid_response: bool,
     pub revert_timeout_s: Option<u32>,
     /// The declared one, or one of a lower magnitude that the controller holds through misses.
     pub safe_value: f32,
@@ -79,6 +81,7 @@ impl FunctionWriter {
             function: function.clone(),
             scale_factor: record.scale_factor,
             gain: nominal_gain.or(record.gain.map(|gain| gain * function.base)),
+            has_grid_response: group.has_grid_response(function),
             revert_timeout_s,
             safe_value: function.safe_value,
             safe_at: revert_timeout_s.map(compute_expiry_time),
@@ -380,6 +383,7 @@ impl FunctionWriter {
         let (setpoint, tolerance) = (self.limiter.get_setpoint(), self.function.get_tolerance());
         let is_reversed = |measured: &f32| {
             measured * setpoint < 0.0
+                && !self.has_grid_response
                 && setpoint.abs() > tolerance / 3.0
                 && !self.limiter.is_within_history(*measured, Some(0.0))
         };

@@ -1,6 +1,7 @@
 //! Keeps the written value close to that of equipment which refuses or silently clamps it, so that the end of the clamp
 //! is no step. It only ever moves a setpoint towards 0, and power limits do not use it.
 
+use crate::function::{TEST_SHARE, TOLERANCE};
 use crate::read_back_lag::ReadBackLag;
 use crate::timer::Timer;
 use std::collections::VecDeque;
@@ -11,6 +12,10 @@ use tokio::time::Instant;
 pub const LAG_MAX: Duration = Duration::from_secs(2);
 /// The writes exceed a clamp by one tolerance, and rise with it at most this often. That is 10% of `limit` per second.
 const RISE_INTERVAL: Duration = Duration::from_millis(300);
+/// Some equipment stores 0 for a setpoint below its minimum. After this time at 0, the writes may reach [`START_FACTOR`].
+const START_DELAY: Duration = Duration::from_secs(8);
+/// The share of `limit` that commissioning has proven, in tolerances.
+const START_FACTOR: f32 = TEST_SHARE / TOLERANCE;
 
 /// The equipment is far from the setpoint, so the loop must hold the safe values at once and ramp up again.
 #[derive(Debug, thiserror::Error)]
@@ -66,6 +71,8 @@ pub struct SaturationLimiter {
     /// Of the last cycle that followed the setpoint.
     previous_read_back: Option<f32>,
     read_back_lag: ReadBackLag,
+    /// Runs while the read-back is 0 for a setpoint of over one tolerance.
+    zero_timer: Timer,
 }
 
 impl SaturationLimiter {
@@ -106,6 +113,7 @@ impl SaturationLimiter {
 
     /// Call it in each cycle that does not follow the setpoint.
     pub fn suspend_saturation(&mut self) {
+        self.zero_timer = Timer::default();
         self.saturation.iter_mut().for_each(|saturation| _ = saturation.inactive_timer.update_condition(true));
     }
 
@@ -150,11 +158,16 @@ impl SaturationLimiter {
     pub fn limit_setpoint(&mut self, setpoint: f32, read_back: f32, accepted: f32, safe_value: f32) -> f32 {
         self.writes.record_value(accepted);
         self.read_back_lag.record_read(read_back, accepted);
-        let mut magnitude_max = self.track_saturation(setpoint, read_back).map_or(f32::MAX, |it| it + self.tolerance);
+        let is_stuck = self
+            .zero_timer
+            .update_condition(read_back == 0.0 && setpoint.abs() > self.tolerance)
+            .has_lasted(START_DELAY);
+        let headroom = if is_stuck { START_FACTOR * self.tolerance } else { self.tolerance };
+        let mut magnitude_max = self.track_saturation(setpoint, read_back).map_or(f32::MAX, |it| it + headroom);
         if self.read_back_lag.is_write_ignored() && setpoint * read_back >= 0.0 {
             // With a lag the last write may still take effect, and a lower one would then make the power oscillate.
             let pending = if self.read_back_lag.is_zero() { 0.0 } else { accepted * setpoint.signum() };
-            magnitude_max = magnitude_max.min((read_back.abs().max(safe_value.abs()) + self.tolerance).max(pending));
+            magnitude_max = magnitude_max.min((read_back.abs().max(safe_value.abs()) + headroom).max(pending));
         }
         setpoint.clamp(-magnitude_max, magnitude_max)
     }

@@ -5,7 +5,7 @@ use crate::commissioning::discovery::discover_equipment;
 use crate::commissioning::identities::find_identity_errors;
 use crate::commissioning::load_test::{Client, list_clients, measure_polls};
 use crate::commissioning::trial::ControllerTrial;
-use crate::configuration::EquipmentGroup;
+use crate::configuration::{EquipmentGroup, GRID_MODELS};
 use crate::connection::Connection;
 use crate::controls::{Controls, decode_local_control};
 use crate::function_writer::FunctionWriter;
@@ -24,8 +24,6 @@ use std::time::Duration;
 /// The simulated time for which the controller runs on the readings. The reference inverter's longest trip takes
 /// 300 s.
 const TRIAL_DURATION: Duration = Duration::from_secs(310);
-/// The equipment's own responses to the grid, each with the measurement that it changes.
-const GRID_MODELS: [(u16, &str); 4] = [(705, "Var"), (706, "W"), (711, "W"), (712, "Var")];
 
 /// What `check-sunspec` does beside its checks.
 pub struct CheckOptions {

@@ -11,7 +11,8 @@ pub mod trial;
 
 use crate::commissioning::check::CheckedLoop;
 use crate::commissioning::monitor::ProofMonitor;
-use crate::commissioning::proof::{Disproof, ProofOptions, TEST_SHARE, prove_loop};
+use crate::commissioning::proof::{Disproof, ProofOptions, prove_loop};
+use crate::function::TEST_SHARE;
 use crate::loop_changes::lacks_loops;
 use crate::records::{EquipmentFile, EquipmentRecord};
 use anyhow::{Result, ensure};

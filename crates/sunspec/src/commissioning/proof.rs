@@ -4,7 +4,7 @@ use crate::commissioning::monitor::{ProofMonitor, check_current_limit};
 use crate::configuration::EquipmentGroup;
 use crate::connection::Connection;
 use crate::controls::{CLOSING_STAGE, Controls, decode_local_control, get_stage_timeout};
-use crate::function::{ENABLED, Function};
+use crate::function::{ENABLED, Function, TEST_SHARE};
 use crate::function_writer::{FunctionWriter, compute_refresh_interval};
 use crate::points::{Setting, check_setting, get_point};
 use crate::records::EquipmentRecord;
@@ -17,8 +17,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-/// The share of `limit` that the proof uses.
-pub const TEST_SHARE: f32 = 0.05;
 /// The proof uses this revert time if the configured one is longer, and the equipment accepts it.
 const SHORT_TIMEOUT_S: u32 = 3;
 /// For the power to start, and for it to end in the first place.

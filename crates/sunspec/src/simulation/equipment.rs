@@ -146,6 +146,10 @@ pub struct Equipment {
     delayed_writes: VecDeque<(Instant, String, i128)>,
     /// A larger `704.WSet` is stored as this.
     pub clamp_kw: i128,
+    /// A smaller magnitude of `704.WSet` is stored as 0.
+    pub power_min_kw: i128,
+    /// What its own response to the grid adds to the power.
+    pub grid_response_kw: f32,
     /// A larger `704.WSet` is refused.
     pub accepted_power_max_kw: i128,
     pub connection_count_max: usize,
@@ -293,6 +297,8 @@ impl Equipment {
             has_closed_under_power: false,
             is_heartbeat_frozen: false,
             request_count: 0,
+            power_min_kw: 0,
+            grid_response_kw: 0.0,
             needs_function_code_6: false,
             ignored_point: None,
             zeroed_point: None,
@@ -398,6 +404,7 @@ impl Equipment {
         if let Some(rescaled_at) = self.rescaled_at.take_if(|_| (name, integer) == ("704.WSet", 0)) {
             self.rescaled_duration = rescaled_at.elapsed();
         }
+        let integer = if name == "704.WSet" && integer.abs() < self.power_min_kw * COUNTS_PER_KW { 0 } else { integer };
         self.set_integer(name, if name == "704.WSet" { integer.min(self.clamp_kw * COUNTS_PER_KW) } else { integer });
         let Some(prefix) = FUNCTION_PREFIXES
             .into_iter()
@@ -451,7 +458,11 @@ impl Equipment {
             0 => 2.5 * self.get_integer("704.WSetPct") as f32,
             _ => self.get_integer("704.WSet") as f32 / COUNTS_PER_KW as f32,
         };
-        let target_kw = if is_running && self.get_integer("704.WSetEna") == 1 { self.gain * setpoint_kw } else { 0.0 };
+        let target_kw = if is_running && self.get_integer("704.WSetEna") == 1 {
+            self.gain * setpoint_kw + self.grid_response_kw
+        } else {
+            0.0
+        };
         let target_kw = self.local_power_kw.filter(|_| self.get_integer("802.LocRemCtl") == 1).unwrap_or(target_kw);
         let elapsed_s = (now - std::mem::replace(&mut self.advanced_at, now)).as_secs_f32().max(1e-6);
         let (power_kw, step_max_kw) = (self.get_power_kw(), self.ramp_kw_per_s * elapsed_s);

@@ -449,3 +449,26 @@ fn a_dead_unit_occupies_its_bridge_little_and_gets_a_trip_once_any_of_it_returns
         simulation.wait_for_integer(timeout_s, "802.SetOp", DISCONNECT);
     }
 }
+
+#[test]
+fn a_declared_response_to_the_grid_is_no_reversal() {
+    let table = create_table("grid_models = [711]").replace("= \"701.W\"", "= { constant = 0 }");
+    let mut simulation = Simulation::start_at_power(&table);
+    simulation.get_equipment().grid_response_kw = -800.0;
+    simulation.run_for(5.0);
+    simulation.get_equipment().grid_response_kw = 0.0;
+    simulation.wait_for_power(POWER_KW);
+}
+
+#[test]
+#[should_panic(expected = "reversed power has flowed again")]
+fn known_issue_the_latch_for_reversed_power_outlasts_the_loss_of_the_data_directory() {
+    let mut simulation = Simulation::start_at_power(&create_table("").replace("= \"701.W\"", "= { constant = 0 }"));
+    simulation.get_equipment().gain = -1.0;
+    simulation.run_for(4.0);
+    simulation.loop_state = None;
+    simulation.restart_nodes();
+    simulation.take_powers_kw();
+    simulation.run_for(10.0);
+    assert!(simulation.take_powers_kw().iter().all(|&power_kw| power_kw == 0.0), "reversed power has flowed again");
+}

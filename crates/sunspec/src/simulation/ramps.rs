@@ -251,3 +251,11 @@ fn one_response_of_zeros_in_a_split_read_leaves_the_power_unchanged() {
         assert_steady_power(&simulation);
     }
 }
+
+#[test]
+fn equipment_that_stores_0_below_a_minimum_starts_if_commissioning_has_moved_it() {
+    let mut simulation = Simulation::new(&create_table(""), &STANDARD_MODELS);
+    simulation.get_equipment().power_min_kw = 120;
+    simulation.start_site();
+    simulation.reach_power();
+}
