@@ -41,9 +41,11 @@ def test_a_loop_is_added_and_another_removed_while_the_gateway_runs(tmp_path: Pa
         text = deployment.path.read_text()
         for original, replacement, cause in [
             ("interval_ms = 100", "interval_ms = 90", "a table [[site.sunspec]] of its site changes"),
-            (ADDRESSES[1], ADDRESSES[0], "the name or an address of site0/1 changes"),
             ('loops = ["1"]', 'loops = ["2"]', "site0/2 takes the name or the equipment of a loop that still runs"),
         ]:
             deployment.path.write_text(text.replace(original, replacement))
             plan = deployment.run_command("apply", "--dry-run", "--allow-removal", expected_status=None)
             assert f"must restart, because {cause}" in plan
+        deployment.path.write_text(text.replace(ADDRESSES[1], ADDRESSES[0]))
+        refusal = deployment.run_command("apply", "--dry-run", "--allow-restart", expected_status=2)
+        assert f"equipment.toml has no equipment at {ADDRESSES[0]} unit 1 for site0/1" in refusal

@@ -5,8 +5,8 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from deployment import HOST, QUORUMLOOP, ROOT_DIRECTORY, TIMEOUT_S, wait_until
-from field_equipment import DISCONNECT, FieldEquipment
+from deployment import FIRST_PORT, HOST, QUORUMLOOP, ROOT_DIRECTORY, TIMEOUT_S, wait_until
+from field_equipment import BUSY, DISCONNECT, FieldEquipment
 from test_field_equipment import Loop, create_deployment, serve_equipment
 
 
@@ -59,9 +59,32 @@ def test_a_file_of_version_0_5_0_works_and_apply_refuses_what_it_does_not_cover(
                     'interval_ms = 100\nlocal_control = ["802.LocRemCtl"]',
                     "local_control has changed",
                 ),
+                (f"{HOST}:{FIRST_PORT}", f"{HOST}:{FIRST_PORT + 1}", "has no equipment at"),
             ]:
                 deployment.path.write_text(configuration.replace(original, replacement))
                 assert cause in deployment.run_command("apply", "--allow-restart", expected_status=2)
             deployment.path.write_text(configuration)
             deployment.run_command("trip", "--all")
             loop.wait_for_integer("802.SetOp", DISCONNECT)
+
+
+def test_an_edit_that_needs_commissioning_is_applied_as_the_manual_says(tmp_path: Path) -> None:
+    deployment, equipment = create_deployment(tmp_path, 1), FieldEquipment()
+
+    def apply_change() -> str:
+        return deployment.run_command("apply", "--allow-restart", expected_status=None)
+
+    with serve_equipment(FieldEquipment()) as former, serve_equipment(equipment, 1), deployment.run_nodes():
+        deployment.replace_text(f"{HOST}:{FIRST_PORT}", f"{HOST}:{FIRST_PORT + 1}")
+        deployment.processes["actuator0"].terminate()
+        deployment.processes["actuator0"].wait(TIMEOUT_S)
+        deployment.commission_equipment()
+        assert "actuator0 lacks it" in deployment.run_command("apply", "--allow-restart", expected_status=1)
+        deployment.start_node("actuator0")
+        wait_until(lambda: "actuator0 lacks it" not in apply_change(), deployment.fetch_status)
+        # The sensor node must no longer depend on it.
+        former.model_exceptions = {701: BUSY}
+        deployment.run_command("arm", "--all", f"--wait-s={TIMEOUT_S}")
+        loop = Loop(deployment, 0, equipment)
+        loop.dispatch_power()
+        loop.wait_for_power()

@@ -170,6 +170,8 @@ pub fn run_replica(arguments: NodeArguments, registry: &Registry) -> Result<Exit
 
 /// Runs the gateways that the configuration gives the node, or without any the program's own devices.
 fn run_devices(mut daemon: Daemon, run_own_devices: impl FnOnce(Daemon) -> Result<()>) -> Result<()> {
+    let node_name = daemon.node.name.clone();
+    daemon.add_start_check(move |running, next| sunspec::Gateway::check_change(running, next, &node_name));
     let modbus = sunspec::Gateway::find_for_node(&daemon).map_err(DeviceSettingsError)?;
     match (modbus, iec61850::Gateway::open_for_node(&daemon)?) {
         (Some(modbus), Some(mut bus)) => modbus.run_node(daemon, |name, sensor| bus.take_sensor(name, Some(sensor))),
