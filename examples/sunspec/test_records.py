@@ -48,7 +48,7 @@ def test_a_file_of_version_0_5_0_works_and_apply_refuses_what_it_does_not_cover(
     (tmp_path / "equipment.toml").write_text(text.replace("127.0.0.1", HOST))
     equipment.set_serial_number("7310\0\0A")
     with serve_equipment(equipment):
-        deployment.run_command("check-sunspec")
+        assert "yes, but without its rating or 802.Hb" in deployment.run_command("check-sunspec")
         with deployment.run_nodes():
             loop, configuration = Loop(deployment, 0, equipment), deployment.path.read_text()
             loop.dispatch_power()

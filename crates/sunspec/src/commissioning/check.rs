@@ -224,6 +224,11 @@ impl Checker<'_> {
                 || group.heartbeat_timeout.is_none(),
             "802.Hb is no longer implemented, so the battery's readings are invalid"
         );
+        let has_rating = |record: &EquipmentRecord| record.functions.iter().any(|function| function.rating > Some(0.0));
+        let lacks_heartbeat = record.has_battery_heartbeat != Some(true) && found.has_battery_heartbeat == Some(true);
+        if lacks_heartbeat || has_rating(found) && !has_rating(record) {
+            return Ok(format!("yes, but without its rating or 802.Hb: run {COMMISSION_COMMAND} to record them"));
+        }
         Ok("yes".into())
     }
 

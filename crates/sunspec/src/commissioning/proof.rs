@@ -98,6 +98,11 @@ impl Proof {
                 result => break result?,
             }
         }
+        self.check_remote_control()
+    }
+
+    /// Fails if the last reads have shown local control.
+    fn check_remote_control(&self) -> Result<()> {
         for Table { connection, controls, .. } in &self.tables {
             for point in &connection.record.local_control {
                 ensure!(!decode_local_control(point, controls.find_model(point.model_id)?)?, "{point} is 1 (local)");
@@ -418,7 +423,8 @@ impl Proof {
     /// Leaves the safe values, and nothing enabled or closed that was not before.
     async fn restore_equipment(&mut self) -> Result<()> {
         self.is_restoring = true;
-        self.read_equipment().await?;
+        // An unreadable model must hold back neither these writes nor the final ones.
+        self.check_remote_control()?;
         let mut result = self.write_values(false).await;
         let check_idle = |proof: &Self| {
             proof.probes.iter().try_for_each(|probe| {
@@ -427,7 +433,12 @@ impl Proof {
             })
         };
         _ = self.wait_until(LAG_MAX, check_idle).await;
-        self.read_equipment().await?;
+        let read = self.read_equipment().await;
+        self.check_remote_control()?;
+        if result.is_err() {
+            result = self.write_values(false).await;
+        }
+        result = result.and(read);
         for &(table_index, setting) in &self.final_writes {
             result = result.and(self.tables[table_index].connection.write_setting(setting).await);
         }

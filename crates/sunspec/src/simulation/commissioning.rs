@@ -158,7 +158,8 @@ fn the_proof_starts_only_within_the_current_limits_and_towards_a_half_charge() {
 
 #[test]
 fn an_alarm_or_a_limit_that_starts_during_the_proof_ends_its_power_and_disproves_nothing() {
-    let cases: [(Behavior, f64, &str); 5] = [
+    let cases: [(Behavior, f64, &str); 6] = [
+        (|equipment| _ = equipment.faults.insert(802, Fault::Exception(ILLEGAL_ADDRESS)), 2.2, "cannot read model 802"),
         (|equipment| equipment.set_integer("802.Evt1", 2), 0.2, "alarm"),
         (|equipment| equipment.set_integer("701.Alrm", 1 << 6), 0.2, "emergency stop"),
         (|equipment| equipment.set_integer("802.ADisChaMax", 50), 0.2, "802.ADisChaMax is 50 A"),
@@ -179,6 +180,7 @@ fn an_alarm_or_a_limit_that_starts_during_the_proof_ends_its_power_and_disproves
         let error = simulation.commission_equipment(false).unwrap_err();
         assert!(format!("{error:#}").contains(expected) && !error.is::<Disproof>(), "{error:#}");
         assert_eq!(simulation.runtime.block_on(power_task).unwrap(), 0.0, "{expected}");
+        assert_eq!(simulation.get_equipment().get_integer("704.WSetEna"), 0, "{expected}");
     }
 }
 
