@@ -2,7 +2,9 @@
 
 use super::loop_time::{PERMANENT_KW, SAFE_KW, TimedSite};
 use super::{NODE_NAMES, Site, wait_until};
+use quorumloop_client::artifacts::upload_to_shards;
 use quorumloop_client::times::format_timestamp;
+use quorumloop_controller::commands::{Row, Schedule};
 use quorumloop_node::read_system_clock;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -249,4 +251,41 @@ fn the_rows_of_a_schedule_cause_no_write_of_the_checkpoints() {
     });
     // This replica may be the last to save the command and the first row, and a stall of the host may start an epoch.
     assert!(periods.len() <= 4, "periods={periods:?}");
+}
+
+#[test]
+fn many_schedules_are_uploaded_to_slow_disks() {
+    let mut site = Site::new(1);
+    site.prepare_virtual_hosts();
+    NODE_NAMES.into_iter().for_each(|name| site.start_virtual_host(name));
+    site.wait_for_recovery();
+    // The second round takes about 13 s, which exceeds the timeout of one upload.
+    site.set_host_fault(super::virtual_hosts::HostFault::SyncDelayMs, 100);
+    let configuration = site.read_configuration();
+    let key = quorumloop_configuration::keys::read_secret_key(&site.get_path("keys/operator.key")).unwrap();
+    let create_upload = |index: i64| {
+        let names = ["active_power_kw", "reactive_power_kvar", "mode"].map(String::from).into();
+        let row = Row { time: HOUR + index, values: [0.0; 3].into_iter().collect() };
+        (Schedule::new(names, vec![row]).unwrap().encode().into(), &configuration.cluster.shards[0])
+    };
+    let (started_at, mut upload_count) = (std::time::Instant::now(), 0);
+    // The duration of one upload depends on the depth of the directory, so the first round measures it.
+    for round in 0..2 {
+        let count = if round == 0 { 1 } else { (13.0 / started_at.elapsed().as_secs_f64()).ceil() as i64 };
+        let uploads = Vec::from_iter((upload_count..upload_count + count).map(create_upload));
+        let results = upload_to_shards(&configuration, &key, &uploads, |_| ()).unwrap();
+        assert!(results.iter().all(Result::is_ok), "{results:?}");
+        upload_count += count;
+    }
+}
+
+#[test]
+fn a_workstation_that_is_ahead_continues_the_present_schedule() {
+    let site = TimedSite::start(0, true);
+    site.load_schedule([(read_whole_seconds() - HOUR, 1.0)], 0);
+    // A first row that has only just passed on this host may still be ahead for the loop. A stalled client gets another attempt.
+    wait_until("a load that continues the schedule", || {
+        site.load_schedule([(read_system_clock().now - SECOND / 10, 2.0)], 0)
+            .contains("the previous schedule continues")
+    });
 }

@@ -89,7 +89,7 @@ pub fn upload_artifact(configuration: &Configuration, key: &SecretKey, node_id: 
 }
 
 /// Uploads each artifact to the replicas of its shard. It returns once all 4 have saved it, or after
-/// [`UPLOAD_QUORUM_DELAY`]. For each of `uploads` that fewer than 3 have saved, the result has what the others said.
+/// [`UPLOAD_QUORUM_DELAY`] without progress. For each of `uploads` that fewer than 3 have saved, the result has what the others said.
 /// `note_delay` is called once, with what a replica said, if the fourth is being waited for.
 pub fn upload_to_shards(
     configuration: &Configuration,
@@ -97,7 +97,7 @@ pub fn upload_to_shards(
     uploads: &[(Arc<[u8]>, &Shard)],
     note_delay: impl FnOnce(&str),
 ) -> Result<Vec<Result<(), Vec<String>>>> {
-    let (deadline, (sender, results)) = (Instant::now() + UPLOAD_QUORUM_DELAY, channel());
+    let (mut deadline, (sender, results)) = (Instant::now() + UPLOAD_QUORUM_DELAY, channel());
     let hashes = Vec::from_iter(uploads.iter().map(|(bytes, _)| ArtifactHash::compute(bytes)));
     let mut queues = BTreeMap::<NodeId, BTreeMap<ArtifactHash, Arc<[u8]>>>::new();
     for ((bytes, shard), &hash) in uploads.iter().zip(&hashes) {
@@ -126,12 +126,18 @@ pub fn upload_to_shards(
         })?;
     }
     let (mut answers, mut note_delay) = (BTreeMap::<_, Option<(String, FailureKind)>>::new(), Some(note_delay));
-    let mut open_indexes = Vec::from_iter(0..uploads.len());
+    let (mut open_indexes, mut saved_counts) = (Vec::from_iter(0..uploads.len()), BTreeMap::<_, usize>::new());
     while !open_indexes.is_empty() {
         let (wait_time, is_late) = (deadline.saturating_duration_since(Instant::now()), Instant::now() >= deadline);
         if let Ok((upload, failure)) =
             results.recv_timeout(if is_late { UPLOAD_RETRY_INTERVAL / 10 } else { wait_time })
         {
+            // A replica saves one artifact after another. One that is faulty cannot prolong the wait by itself.
+            let saved_count = saved_counts.entry(upload.1).or_default();
+            *saved_count += usize::from(failure.is_none());
+            if failure.is_none() && *saved_count == WEAK_QUORUM_SIZE && uploads.len() > 1 {
+                deadline = Instant::now() + UPLOAD_QUORUM_DELAY;
+            }
             answers.insert(upload, failure);
         }
         open_indexes.retain(|&index| {

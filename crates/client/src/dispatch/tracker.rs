@@ -570,7 +570,9 @@ impl Tracker {
         let invalid_count = self.count_views(|view| view.find_refusal().is_some_and(|refusal| refusal.is_invalid));
         let is_invalid = invalid_count >= WEAK_QUORUM_SIZE;
         if conflict_count + count_verdicts(Verdict::Lapsed) >= WEAK_QUORUM_SIZE {
-            self.may_have_acted |= !is_invalid && self.may_have_lost_step(now)?;
+            // A trip outlasts its epoch, so a replay passes once a power loss has undone the trip that it conflicts with.
+            let may_be_replayed = conflict_count > 0 && self.attempt.as_ref()?.command.is_immediate_trip();
+            self.may_have_acted |= !is_invalid && (may_be_replayed || self.may_have_lost_step(now)?);
             self.lapse_count += usize::from(conflict_count < WEAK_QUORUM_SIZE);
             return self.repeat_attempt(now);
         }
@@ -610,5 +612,7 @@ impl Tracker {
     }
 }
 
+#[cfg(test)]
+mod model_tests;
 #[cfg(test)]
 mod tests;

@@ -58,6 +58,11 @@ impl<'a> ScheduleCache<'a> {
     }
 }
 
+/// True if `time` may not have passed for a loop, whose time can be behind this host's `now`.
+fn may_be_ahead(time: Time, now: Time) -> bool {
+    now - CLOCK_TOLERANCE < time
+}
+
 fn get_shard(configuration: &Configuration, loop_id: LoopId) -> &Shard {
     configuration.cluster.find_shard(loop_id).expect("LoopStates has checked the loop")
 }
@@ -129,7 +134,7 @@ pub fn load_schedule(
             let continued = commands
                 .schedule
                 .as_ref()
-                .filter(|_| now - CLOCK_TOLERANCE < first_time && !commands.is_schedule_superseded());
+                .filter(|_| may_be_ahead(first_time, now) && !commands.is_schedule_superseded());
             let mut create_schedule = || {
                 let Some(state) = continued else { return Ok((schedule.clone(), Continuation::Nothing)) };
                 let rows = cache.fetch_schedule(state.hash, shard).map_err(anyhow::Error::msg);
