@@ -44,7 +44,8 @@ impl Series {
 
     /// Interpolates across missing samples, for at most `interval_count_max` median intervals between rows.
     pub fn bridge_missing_samples(mut self, interval_count_max: f64) -> Self {
-        self.gap_max_s = interval_count_max * compute_median_interval(&self.get_times_s());
+        // A gap is a whole number of intervals, so half of one keeps rounding and jitter from deciding.
+        self.gap_max_s = (interval_count_max + 0.5) * compute_median_interval(&self.get_times_s());
         self.samples.retain(|sample| !sample.value.is_nan());
         self
     }

@@ -315,7 +315,14 @@ fn find_input<'a>(
         input[COMMAND_SOURCE] = &[];
     } else if outcome.frames[COMMAND_SOURCE] != 0 && input[COMMAND_SOURCE].is_empty() {
         // For a deployment, a replica has recorded the command.
-        *command = find_command(outcome.period, outcome.frames[COMMAND_SOURCE], context)?;
+        let digest = outcome.frames[COMMAND_SOURCE];
+        let frame = find_command(outcome.period, digest, context);
+        // As for a sensor's frame, the store may have dropped a time offer, which no scenario gives.
+        if frame.is_none() && !frames.may_have_dropped(outcome.period) {
+            let detail = format_args!("the operator never issued the decided command {digest:016x}");
+            context.report_absence(Check::FrameOrigin, outcome.period, detail);
+        }
+        *command = frame?;
         input[COMMAND_SOURCE] = command;
     }
     Some(input)
@@ -323,19 +330,14 @@ fn find_input<'a>(
 
 /// A scenario gives the frame, so that a forged command is a violation.
 #[cold]
-fn find_command(period: Period, digest: u64, context: &mut Context) -> Option<CommandFrame> {
+fn find_command(period: Period, digest: u64, context: &Context) -> Option<CommandFrame> {
     let first_periods = context.first_periods;
     let issued = context.scenario.commands.iter().filter(|scheduled| scheduled.loops.contains(context.loop_id));
     let field_count = context.cluster.program.get_description().command_fields.len();
-    let frame = (issued.flat_map(|scheduled| {
+    (issued.flat_map(|scheduled| {
         first_periods.iter().map(|&first| scheduled.create_command(first, 0).encode(field_count))
     }))
-    .find(|frame| [hash_frame, truncate_frame_digest].iter().any(|name| name(period, COMMAND_SOURCE, frame) == digest));
-    if frame.is_none() {
-        let detail = format_args!("the operator never issued the decided command {digest:016x}");
-        context.report_absence(Check::FrameOrigin, period, detail);
-    }
-    frame
+    .find(|frame| [hash_frame, truncate_frame_digest].iter().any(|name| name(period, COMMAND_SOURCE, frame) == digest))
 }
 
 /// Executes a step as the replicas did, with any failure that the scenario injects into all of them. The result is empty

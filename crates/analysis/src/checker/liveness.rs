@@ -31,6 +31,8 @@ struct LoopState {
     /// The last period whose miss an injected delay or a measured stall of the host can explain.
     excused_until: Period,
     consecutive_miss_count: u64,
+    /// Those of them in which the actuator node was down.
+    actuator_down_count: u64,
     /// The last period of the current series of misses that a failed step explains.
     step_failure_until: Period,
     attributor: Attributor,
@@ -83,6 +85,7 @@ impl Liveness {
             overload: None,
             excused_until: Period::MIN,
             consecutive_miss_count: 0,
+            actuator_down_count: 0,
             step_failure_until: Period::MIN,
             attributor: Attributor::default(),
         });
@@ -288,7 +291,8 @@ impl Liveness {
             missed_count += u64::from(is_missed);
             context.statistics.applied_count += u64::from(!loop_period.is_missed);
             if !is_missed {
-                (state.consecutive_miss_count, state.step_failure_until) = (0, Period::MIN);
+                (state.consecutive_miss_count, state.actuator_down_count, state.step_failure_until) =
+                    (0, 0, Period::MIN);
                 state.attributor.note_application(loop_period.outputs);
             }
             let miss = is_missed.then(|| self.check_miss(shard, index, facts, &loop_period, context));
@@ -329,6 +333,7 @@ impl Liveness {
         // The work that piles up during a stall is not the nodes' fault.
         let cause = cause.or(overload.filter(|_| period <= self.stalled_until).map(|_| MissCause::NodeStall));
         state.consecutive_miss_count += 1;
+        state.actuator_down_count += u64::from(cause == Some(MissCause::ActuatorDown));
         if !facts.is_signalled(shard_index) && cause != Some(MissCause::ActuatorDown) {
             context.report_absence(Check::MissSignal, period, format_args!("neither applied nor signalled as missed"));
         }
@@ -359,7 +364,7 @@ impl Liveness {
                 context.report_absence(Check::StartTime, period, detail)
             }
             None if state.recovery.suspects.is_empty()
-                || state.consecutive_miss_count >= RECOVERY_PERIODS_MAX as u64 =>
+                || state.consecutive_miss_count - state.actuator_down_count >= RECOVERY_PERIODS_MAX as u64 =>
             {
                 let detail =
                     format_args!("still missed {RECOVERY_PERIODS_MAX} periods after 3 replicas were available");

@@ -180,6 +180,7 @@ impl Statistics {
     }
 
     pub fn count_missed_period(&mut self, period: Period, scenario: &Scenario, loop_count: u64) {
+        self.time_series.iter_mut().for_each(|series| series.count_missed_period(period, loop_count));
         add_counts(&mut self.missed_periods, [(period, loop_count)]);
         if self.missed_periods.len() > MISSED_PERIOD_COUNT_MAX {
             self.missed_periods.pop_last();

@@ -183,13 +183,6 @@ impl<'a> Panels<'a> {
     }
 
     fn draw_misses(&self, top: f64) -> Markup {
-        let misses = self.buckets.iter().filter_map(|(periods, bucket)| {
-            let deadline_count = (periods.end - periods.start) as u64 * self.report.loop_count as u64;
-            deadline_count
-                .checked_sub(bucket.latency_us.count + bucket.unrecorded_count)
-                .filter(|&count| count > 0)
-                .map(|count| (periods, count))
-        });
         html! {
             (draw_lane_frame("misses", top))
             @if self.report.missed_count + self.report.unrecorded_count == 0 { text.tick x=(PLOT.start + 6.0) y=(top + 14.5) { "none" } }
@@ -197,8 +190,8 @@ impl<'a> Panels<'a> {
                 @let tooltip = format!("no record of {} in periods {} to {}", format_count(bucket.unrecorded_count), periods.start, periods.end - 1);
                 (draw_bar("unrecorded", self.map_periods(periods), top + 2.0..top + LANE_HEIGHT - 2.0, &tooltip))
             }
-            @for (periods, count) in misses {
-                @let tooltip = format!("{} missed in periods {} to {}", format_count(count), periods.start, periods.end - 1);
+            @for (periods, bucket) in self.buckets.iter().filter(|(_, bucket)| bucket.missed_count > 0) {
+                @let tooltip = format!("{} missed in periods {} to {}", format_count(bucket.missed_count), periods.start, periods.end - 1);
                 (draw_bar("missed", self.map_periods(periods), top + 2.0..top + LANE_HEIGHT - 2.0, &tooltip))
             }
         }

@@ -48,8 +48,10 @@ impl Envelope {
 
 #[derive(Clone, Default)]
 pub struct Bucket {
-    /// Of all loops. Its count is that of the applied setpoints.
+    /// Of all loops and actuator nodes.
     pub latency_us: Envelope,
+    /// Loop periods that the checker has counted as missed.
+    pub missed_count: u64,
     /// Loop periods of which the actuator has no record.
     pub unrecorded_count: u64,
     /// Of the plotted loop: each channel, then each setpoint as applied or held. The last ones may be missing.
@@ -70,6 +72,7 @@ impl Bucket {
 
     fn merge_bucket(&mut self, other: &Self) {
         self.latency_us.merge_envelope(other.latency_us);
+        self.missed_count += other.missed_count;
         self.unrecorded_count += other.unrecorded_count;
         other.signals.iter().enumerate().for_each(|(index, &signal)| self.open_signal(index).merge_envelope(signal));
         other.rejoin_counts.iter().for_each(|(&node, count)| *self.rejoin_counts.entry(node).or_default() += count);
@@ -186,6 +189,11 @@ impl TimeSeries {
                 self.conditions.note_operator_trip(loop_id, period);
             }
         }
+    }
+
+    /// `period` counts from time 0.
+    pub fn count_missed_period(&mut self, period: Period, loop_count: u64) {
+        self.update_bucket(self.periods.start + period, |bucket| bucket.missed_count += loop_count);
     }
 
     pub fn count_unrecorded_periods(&mut self, absolute_periods: Range<Period>, loop_count: u64) {

@@ -9,6 +9,24 @@ fn render_page(trace: &Trace) -> String {
     page
 }
 
+fn count_drawn_misses(page: &str) -> u64 {
+    let tooltips = page.split("<title>").filter_map(|text| text.split_once(" missed in periods"));
+    tooltips.map(|(count, _)| count.parse::<u64>().unwrap()).sum()
+}
+
+#[test]
+fn the_timeline_has_the_reported_misses_with_two_actuator_nodes_and_with_an_added_loop() {
+    let fault = "at_ms = 40, duration_ms = 20, kind = 'fail_step', failure = 'non_finite_setpoint', loops = [0]";
+    for setting in ["actuator_node_count = 2", "change = [{ at_ms = 100, add_loop_count = 1 }]"] {
+        let trace = Trace::simulate_text(&(format_scenario(400, 4, &[fault]) + setting));
+        assert_eq!(
+            [count_drawn_misses(&render_page(&trace)), trace.create_report().missed_count],
+            [10; 2],
+            "{setting}"
+        );
+    }
+}
+
 #[test]
 fn the_timeline_shows_each_fault_rejoin_and_miss() {
     let faults = [
@@ -22,8 +40,7 @@ fn the_timeline_shows_each_fault_rejoin_and_miss() {
     {
         assert!(page.contains(expected), "the page lacks {expected:?}");
     }
-    let tooltips = page.split("<title>").filter_map(|text| text.split_once(" missed in periods"));
-    let drawn_count: u64 = tooltips.map(|(count, _)| count.parse::<u64>().unwrap()).sum();
+    let drawn_count = count_drawn_misses(&page);
     assert!(drawn_count >= 30, "drawn_count is {drawn_count}");
     assert_eq!(drawn_count, trace.create_report().missed_count);
 }

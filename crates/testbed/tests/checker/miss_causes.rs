@@ -427,3 +427,35 @@ fn a_stall_of_a_shared_core_excuses_only_a_recent_recorded_delay() {
     plant_stall(&busy, MISSED_PERIOD - 30).expect_violations(&[Check::Overload]);
     assert_eq!(get_causes(&plant_stall(&busy, MISSED_PERIOD).expect_clean()), [MissCause::NodeStall]);
 }
+
+#[test]
+fn the_pause_of_an_actuator_node_does_not_count_towards_the_replicas_recovery() {
+    // With early votes, the node's backlog costs a period directly after the pause.
+    let pause = "{ at_ms = 172.7, duration_ms = 600, kind = 'pause', node = 'actuators' }";
+    let scenario = format!("duration_ms = 1000\nloop_count = 5\nearly_votes = true\nfault = [{pause}]");
+    let report = Trace::simulate_text(&scenario).create_report();
+    assert!(report.missed_count > report.miss_causes[&MissCause::ActuatorDown], "{report}");
+    assert!(report.violations.iter().all(|violation| violation.check != Check::RecoveryTime), "{report}");
+}
+
+/// The partition lasts for more periods than the checker keeps frames.
+#[test]
+fn a_time_offer_from_before_a_long_stall_is_no_forged_command() {
+    let faults = [
+        "kind = 'link', at_ms = 10, from = ['sensors'], loss = 1",
+        "kind = 'link', at_ms = 100, loss = 0.7",
+        "kind = 'restart', at_ms = 245, repeat_ms = 882, node = 'replica0'",
+        "kind = 'restart', at_ms = 537, node = 'replica3'",
+        "kind = 'partition', at_ms = 2228, duration_ms = 9000, sides = [['replica0', 'replica1'], ['replica2', 'replica3']]",
+    ];
+    for seed in 1..=6 {
+        let faults = faults.map(|fault| format!("{{ {fault} }}")).join(",");
+        let settings =
+            "duration_ms = 13000\nloop_count = 16\ncontroller = 'droop'\nload = [{ at_ms = 50, extra_step_us = 300 }]";
+        let report = Trace::simulate_text(&format!("seed = {seed}\n{settings}\nfault = [{faults}]")).create_report();
+        assert!(
+            report.violations.iter().all(|violation| violation.check != Check::FrameOrigin),
+            "seed={seed}\n{report}"
+        );
+    }
+}

@@ -255,3 +255,17 @@ fn missing_samples_between_the_only_two_read_as_a_failed_sensor() {
     let trace = read_trace(format!("time (s),f\n0,60\n{missing_rows}100,59\n"), &TraceOptions::default()).unwrap();
     assert!(trace.interpolate_frequency_hz(50.0).unwrap().is_nan());
 }
+
+#[test]
+fn a_sensor_fails_from_the_tenth_missing_sample_on_whatever_the_rounding() {
+    for (first_index, missing_count) in (1..80).flat_map(|first_index| [(first_index, 9), (first_index, 10)]) {
+        let format_row = |index: u32| {
+            let value = if (first_index..first_index + missing_count).contains(&index) { "" } else { "60" };
+            format!("{:.2},{value}\n", f64::from(index) / 50.0)
+        };
+        let contents = format!("time (s),f\n{}", String::from_iter((0..1000).map(format_row)));
+        let trace = read_trace(contents, &TraceOptions::default()).unwrap();
+        let frequency_hz = trace.interpolate_frequency_hz(f64::from(first_index) / 50.0).unwrap();
+        assert_eq!(frequency_hz.is_nan(), missing_count == 10, "first_index={first_index}");
+    }
+}
