@@ -34,6 +34,8 @@ mod dispatch_model;
 mod dispatch_proxy;
 #[path = "deployment/dispatch_races.rs"]
 mod dispatch_races;
+#[path = "deployment/edited_keys.rs"]
+mod edited_keys;
 #[path = "deployment/failed_replicas.rs"]
 mod failed_replicas;
 #[path = "deployment/failing_steps.rs"]

@@ -12,7 +12,7 @@ use std::os::unix::fs::MetadataExt;
 use std::time::UNIX_EPOCH;
 
 /// Outputs its command, and the largest one that it has had.
-const CONTROLLER: &str = r#"
+pub const CONTROLLER: &str = r#"
 #include "quorumloop.h"
 static void compute_step(void *state, const quorumloop_input *input, float *setpoints) {
     float *power_max = state;
@@ -293,15 +293,32 @@ fn restored_replicas_start_beside_one_that_has_missed_the_restore() {
 
 #[test]
 fn a_backup_in_an_existing_directory_has_a_library_at_its_relative_path() {
-    let mut site = Site::create_with_backup();
+    let site = Site::create_with_backup();
     ["controllers", "volume"].iter().for_each(|name| fs::create_dir(site.get_path(name)).unwrap());
     fs::rename(site.get_path("libmaximum.so"), site.get_path("controllers/libmaximum.so")).unwrap();
     site.edit_configuration("'libmaximum.so'", "'controllers/libmaximum.so'");
-    site.stop_all_nodes(Signal::TERM);
+    site.run_command("apply --allow-restart", 0);
     // No rename can replace a mount point.
     let read_inode = || site.get_path("volume").metadata().unwrap().ino();
     let inode = read_inode();
     site.run_command("backup volume", 0);
     assert_eq!(read_inode(), inode);
     site.run_command("restore volume --dry-run --config volume/quorumloop.toml --key-file keys/operator.key", 0);
+}
+
+#[test]
+fn a_restore_onto_emptied_nodes_that_run_an_older_file_keeps_the_loops_of_the_backup() {
+    let mut site = Site::create_with_backup();
+    let initial_text = site.read_file("quorumloop.toml");
+    site.apply_live("loop_count = 2", "loop_count = 3", "");
+    site.run_command("dispatch --loop 2 power=300", 0);
+    site.run_command("backup later", 0);
+    site.stop_all_nodes(Signal::KILL);
+    fs::remove_dir_all(site.get_path("data")).unwrap();
+    fs::write(site.get_path("quorumloop.toml"), initial_text).unwrap();
+    site.start_nodes();
+    assert!(site.run_command("restore later", 2).contains("the change removes site0/2"));
+    site.edit_configuration("loop_count = 2", "loops = ['0', '1', '3', '2']");
+    site.run_command("restore later", 0);
+    site.check_restored_loops(&[100.0, 200.0, 300.0, 0.0]);
 }

@@ -176,7 +176,8 @@ fn a_trip_between_apply_and_the_restart_outlasts_a_controller_that_keeps_nothing
     assert_eq!(site.fetch_loop_commands(["site0/1"]), [None]);
     let refusal = site.run_command("dispatch --loop 0 active_power_kw=5 reactive_power_kvar=0 mode=1", 1);
     assert!(refusal.contains("trip"), "{refusal}");
-    site.wait_for_recovery();
+    // The other loop has had a command, so it waits for its reconnection as after any restart of all nodes.
+    site.wait_for_status(crate::trips::LOST_STATE_TRIP);
 }
 
 #[test]

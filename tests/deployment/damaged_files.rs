@@ -121,3 +121,20 @@ fn a_replica_with_an_empty_disk_that_is_full_or_hangs_takes_the_generation_of_it
         }
     }
 }
+
+#[test]
+fn a_spare_with_an_empty_disk_takes_the_file_from_any_shard() {
+    let mut site = Site::new(2);
+    (4..8).for_each(|index| site.add_replica(&format!("replica{index}"), 3 + index));
+    site.edit_configuration("loop_count = 2", "loop_count = 2\nshard_size = 1\nshard_count = 1");
+    site.copy_file_to_hosts();
+    site.add_replica("replica8", 11);
+    site.sign_without_nodes();
+    site.copy_file_to_hosts();
+    site.edit_configuration("recording_budget_mib = 1024", "recording_budget_mib = 512");
+    site.sign_without_nodes();
+    // Only members of the second shard run.
+    ["replica4", "replica5"].into_iter().for_each(|name| site.start_node(name));
+    site.start_hosts(&["replica8"]);
+    site.wait_for_log("replica8", "runs generation 2");
+}

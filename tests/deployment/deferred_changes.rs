@@ -115,3 +115,26 @@ fn a_deferred_controller_with_other_command_fields_needs_keep_nothing() {
     assert!(site.run_command("apply --defer --keep commands", 2).contains("other command fields"));
     site.run_command("apply --defer --keep nothing", 0);
 }
+
+#[test]
+fn loops_with_default_parameters_run_after_a_restart_into_a_file_that_has_others() {
+    let mut site = Site::install_hosts(1);
+    site.run_command("trip --all", 0);
+    site.set_parameters("rated_power_kw = 1000");
+    site.run_command("apply --defer", 0);
+    site.restart_hosts();
+    assert_eq!(site.fetch_operator_trips(), [0]);
+    assert!(site.run_command("apply", 0).contains("rated_power_kw=1000"));
+}
+
+#[test]
+fn no_controller_is_deployed_while_a_conversion_is_deferred() {
+    let site = Site::start_integrators(1, "");
+    site.edit_configuration("period_us = 20000", "period_us = 25000");
+    site.run_command("apply --defer --keep everything", 0);
+    site.expect_refusal("deploy libsecond.so --all", "has not run yet");
+    site.run_command("set --all gain=2", 0);
+    site.edit_configuration("period_us = 25000", "period_us = 20000");
+    site.run_command("apply", 0);
+    site.run_command("deploy libsecond.so --all", 0);
+}

@@ -318,3 +318,25 @@ fn no_replacement_starts_beside_a_member_that_cannot_save() {
     assert!(output.contains("waits for replica1"), "{output}");
     assert_eq!(site.list_members(), ["replica0", "replica1", "replica2", "replica3"]);
 }
+
+#[test]
+fn a_removed_loop_whose_step_crashes_blocks_no_replacement() {
+    let site = Site::new(2);
+    let crash = "    if (input->command && input->command[0] == 777 && ++*power_max > 60) __builtin_trap();\n    if (input->command) return;\n";
+    site.compile_library(
+        "crashing",
+        &crate::backups::CONTROLLER.replace("    setpoints[1] = *", &format!("{crash}    setpoints[1] = *")),
+    );
+    site.edit_configuration("\"inverter\"", "'maximum'\ncontroller_library = 'libcrashing.so'");
+    let mut site = site.start_installed_hosts();
+    site.run_command("dispatch --loop site0/1 power=777", 0);
+    wait_until("the step crashes", || {
+        site.scrape_metrics(6).lines().any(|it| it.contains("site0/1") && it.ends_with(" -1"))
+    });
+    site.edit_configuration("loop_count = 2", "loop_count = 1");
+    site.run_command("apply --allow-removal", 0);
+    site.add_replica("replica4", 7);
+    site.remove_replica("replica0");
+    site.install_replica("replica4", "");
+    site.run_command("apply", 0);
+}

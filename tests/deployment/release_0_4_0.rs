@@ -128,7 +128,10 @@ fn an_upgrade_with_an_edited_configuration_is_refused_and_changes_no_file() {
     let bytes = fs::read(site.get_path("data/replica0/checkpoints")).unwrap();
     site.edit_configuration("loop_count = 7", "loops = ['0', '1', '3', '4', '5', '6']");
     let refusal = site.run_command("replica replica0", 2);
-    expect_parts(&refusal, &["no longer has loop site0/2", "first start all nodes with their former settings"]);
+    expect_parts(
+        &refusal,
+        &["no longer has loop site0/2", "move the file away", "first start all nodes with their former settings"],
+    );
     assert_eq!(fs::read(site.get_path("data/replica0/checkpoints")).unwrap(), bytes);
 }
 

@@ -3,6 +3,7 @@
 use crate::changes::HOST_FILE;
 use crate::dispatch_proxy::ProxiedRequest;
 use crate::{NODE_NAMES, Site};
+use quorumloop_configuration::keys::format_public_key;
 use quorumloop_configuration::stored::AppliedFile;
 use rustix::process::Signal;
 use std::fs;
@@ -88,10 +89,11 @@ fn neither_apply_nor_backup_brings_back_a_key_that_a_reload_has_revoked() {
     site.reload_copied_file();
     for text in [earlier_text.clone(), earlier_text.replace("loop_count = 1", "loop_count = 2")] {
         fs::write(site.get_path("quorumloop.toml"), text).unwrap();
-        for arguments in ["apply", "backup backup"] {
-            assert!(site.run_command(arguments, 2).contains("the key alice has been revoked"), "{arguments}");
-        }
+        assert!(site.run_command("apply", 2).contains("the key alice has been revoked"));
     }
+    site.edit_configuration("loop_count = 2", "loop_count = 1\nparameters.rated_power_kw = 9000");
+    site.run_command("backup backup", 0);
+    assert_eq!(site.read_file("backup/quorumloop.toml"), site.read_file(HOST_FILE));
 }
 
 #[test]
@@ -143,4 +145,16 @@ fn a_replica_cannot_pass_an_upload_on_to_another_node() {
     let upload = uploads.try_iter().find(|request| request.replica == 0).unwrap();
     let response = ProxiedRequest { replica: 1, ..upload }.forward_to_replica().unwrap();
     assert!(String::from_utf8_lossy(&response).contains("the order is for another node"));
+}
+
+#[test]
+fn nodes_that_have_missed_an_apply_take_a_new_operator_key() {
+    let site = Site::install_hosts(1);
+    site.edit_configuration("loop_count = 1", "loop_count = 2");
+    site.sign_without_nodes();
+    let key = site.read_json_output("create-key successor --json")["public_key"].take();
+    let former_key = format_public_key(&site.read_configuration().operator_public_key);
+    site.edit_configuration(&former_key, key.as_str().unwrap());
+    site.reload_copied_file();
+    site.run_command("apply --key-file keys/successor.key", 0);
 }

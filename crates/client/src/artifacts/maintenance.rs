@@ -95,7 +95,11 @@ impl Maintenance {
                     Action::Switch(hash) => Some(hash),
                     _ => None,
                 });
-                for hash in states.iter().flatten().flat_map(CommandState::list_artifacts).chain(switches) {
+                // The program with all defaults has no file, but must be compiled if the configured one has other parameters.
+                let program_hashes = states.iter().flatten().map(|state| state.program.hash);
+                let missing_hashes = program_hashes.filter(|&hash| program.find_program(loop_id, hash).is_none());
+                let hashes = states.iter().flatten().flat_map(CommandState::list_artifacts).chain(missing_hashes);
+                for hash in hashes.chain(switches) {
                     named.entry(hash).or_default().extend(shard.replicas.iter().filter(|&&id| id != node.get_id()));
                 }
             }
@@ -130,6 +134,11 @@ impl Maintenance {
         peers: &BTreeSet<NodeId>,
         dependencies: &mut Vec<ArtifactHash>,
     ) -> Result<()> {
+        if hash == ArtifactHash::default() {
+            let node = (self.context.read_node)();
+            let program = node.cluster.program.add_named_program(&ProgramArtifact::default())?;
+            return Ok(program.prepare_switches(node.worker_count)?);
+        }
         let (bytes, is_saved) = self.read_artifact(hash, peers)?;
         *dependencies = list_dependencies(&bytes);
         let mut files = BTreeMap::new();

@@ -81,6 +81,7 @@ impl<'a> Activation<'a> {
         configuration: &'a Configuration,
         views: &[&'a NodeView<'a>],
         operator_key: &'a SecretKey,
+        allows_restart: bool,
     ) -> Result<Self> {
         let (views, outdated_views): (Vec<&NodeView>, Vec<_>) =
             views.iter().filter(|view| view.is_running).partition(|view| view.find_running_generation().is_some());
@@ -106,8 +107,10 @@ impl<'a> Activation<'a> {
         for (&view, result) in views.iter().zip(results) {
             let is_overruled = overrules_all || is_minority && view.node.state.is_some();
             match result {
-                Ok(Transition::Restart(cause)) if is_overruled => {
-                    failures.push(describe_failure(view, &anyhow!("it alone would restart, because {cause}")))
+                // The last replica to take a change is alone too, and so is one whose own settings change.
+                Ok(Transition::Restart(cause)) if is_overruled && !allows_restart => {
+                    let error = anyhow!("it alone would restart, because {cause}, which needs --allow-restart");
+                    failures.push(describe_failure(view, &error))
                 }
                 Ok(transition) => transitions.push((view, transition)),
                 Err(error) if is_overruled || error.is::<io::Error>() => failures.push(describe_failure(view, &error)),

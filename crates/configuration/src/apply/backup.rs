@@ -2,11 +2,11 @@
 //!
 //! That is no data directory, so it cannot be copied into place. Only `restore` reads it, which trips every loop.
 
-use super::host_edits::{check_revoked_keys, select_texts_of};
+use super::host_edits::select_texts_of;
 use super::messages::Bytes;
+use super::summary::describe_setting_changes;
 use super::survey::{Survey, fetch_certificates};
-use crate::configuration::file::RootTable;
-use crate::configuration::plan::compute_source_hash;
+use crate::configuration::plan::remove_applied_table;
 use crate::configuration::stored::AppliedFile;
 use crate::configuration::{list_examples, read_text};
 use crate::management::CLIENT_THREAD_COUNT;
@@ -16,7 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use quorumloop_controller::{ArtifactHash, ProgramArtifact};
 use quorumloop_engine::{CertificateOpener, Layout, Sites};
 use quorumloop_node::{create_directory_durably, sync_parent_directory, write_atomically};
-use quorumloop_wire::{Certificate, ClusterId, Keyring, LoopId, NodeId, QUORUM_SIZE, SecretKey};
+use quorumloop_wire::{Certificate, ClusterId, Keyring, LoopId, NodeId, QUORUM_SIZE, SecretKey, WEAK_QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::path::{Component, Path, PathBuf};
@@ -88,11 +88,32 @@ fn check_generation(configuration: &Configuration, survey: &Survey) -> Result<()
     Ok(())
 }
 
-/// Refuses a file with a key that the replicas have revoked, which a restore would make valid again.
-fn check_keys(Configuration { plan, text, .. }: &Configuration, survey: &Survey) -> Result<()> {
+/// Returns the configuration that the replicas run. The operator's file can have edits that await `apply`, or a key that the hosts
+/// have revoked, and a restore would put those in force without a word.
+fn select_running_file(configuration: &Configuration, survey: &Survey) -> Result<Configuration> {
+    let Configuration { plan, text, path, .. } = configuration;
     survey.check_keys()?;
-    let texts = survey.download_replica_texts();
-    check_revoked_keys(&select_texts_of(plan, &texts), plan, &RootTable::parse_text(text)?, compute_source_hash(text)?)
+    let (texts, own_text) = (survey.download_replica_texts(), configuration.format_applied_text()?);
+    let texts = select_texts_of(plan, &texts);
+    let count_copies = |text: &str| texts.iter().filter(|&&other| other == text).count();
+    let confirmed_text = texts.iter().copied().chain([&*own_text]).max_by_key(|text| count_copies(text));
+    match confirmed_text.filter(|text| count_copies(text) >= WEAK_QUORUM_SIZE.min(texts.len())) {
+        Some(text) if text == own_text => Ok(configuration.clone()),
+        Some(text) if plan.generation == 0 => configuration.parse_revision(&(remove_applied_table(text)? + "\n")),
+        Some(text) => configuration.parse_revision(text),
+        None => {
+            let differences = describe_setting_changes(&Vec::from_iter(texts.iter().map(|&it| it.into())), text)?;
+            let is_same =
+                |other: &&str| describe_setting_changes(&[other.to_string()], text).is_ok_and(|it| it.is_empty());
+            ensure!(
+                texts.iter().any(is_same),
+                "no 2 replicas run the same file, and {} differs from each of theirs, so run `quorumloop apply`: {}",
+                path.display(),
+                list_examples(differences.into_iter())
+            );
+            Ok(configuration.clone())
+        }
+    }
 }
 
 /// Returns each loop's newest valid certificate, and the number of its replicas that have sent a valid one.
@@ -232,15 +253,18 @@ pub fn create_backup(
 ) -> Result<BackupSummary> {
     let is_free = !directory.exists() || directory.read_dir().is_ok_and(|mut entries| entries.next().is_none());
     ensure!(is_free, "{} exists and is not an empty directory: name a new one", directory.display());
-    let (cluster, mut files) = (&configuration.cluster, read_companion_files(configuration)?);
     let survey = &Survey::new(
         &configuration.nodes,
-        &cluster.id,
+        &configuration.cluster.id,
         configuration.operator_public_key,
         &configuration.data_directory,
     );
     check_generation(configuration, survey)?;
-    check_keys(configuration, survey)?;
+    let configuration = &Configuration {
+        data_directory: configuration.data_directory.clone(),
+        ..select_running_file(configuration, survey)?
+    };
+    let (cluster, mut files) = (&configuration.cluster, read_companion_files(configuration)?);
     let (deadline, is_running) = (Instant::now() + CHECKPOINT_TIMEOUT, survey.views.iter().any(|view| view.is_running));
     let newest = loop {
         match fetch_newest_certificates(configuration, survey, operator_key) {

@@ -6,9 +6,11 @@ use super::survey::{download_text, send_node_request};
 use crate::configuration::stored::AppliedFile;
 use crate::{Configuration, NodeConfiguration};
 use anyhow::{Context, Result, ensure};
+use quorumloop_engine::Shard;
 use quorumloop_wire::NodeId;
+use std::collections::BTreeSet;
 
-/// Returns the file that 2 members of the node's first shard run, or `None` if 2 of them run no later generation than
+/// Returns the file that 2 members of one of the node's shards run, or `None` if 2 of them run no later generation than
 /// `configuration`. The operator's signature covers neither keys nor addresses, so one replica's word is not enough.
 pub fn fetch_later_file(configuration: &Configuration, node_id: NodeId) -> Result<Option<AppliedFile>> {
     fetch_member_file(configuration, node_id, configuration.plan.generation.saturating_add(1), true)
@@ -28,7 +30,28 @@ fn fetch_member_file(
     generation_min: u32,
     selects_running: bool,
 ) -> Result<Option<AppliedFile>> {
-    let shard = configuration.cluster.get_shards_of(node_id).next().unwrap_or(&configuration.cluster.shards[0]);
+    let cluster = &configuration.cluster;
+    // A spare of this file may have become a member of any shard since.
+    let is_spare = cluster.get_shards_of(node_id).next().is_none();
+    let shards = cluster.shards.iter().filter(|shard| is_spare || shard.find_role(node_id).is_some());
+    let mut member_sets = BTreeSet::new();
+    let mut result = Ok(None);
+    for shard in shards.filter(|shard| member_sets.insert(BTreeSet::from_iter(&shard.replicas))) {
+        result = fetch_shard_file(configuration, shard, node_id, generation_min, selects_running);
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
+}
+
+fn fetch_shard_file(
+    configuration: &Configuration,
+    shard: &Shard,
+    node_id: NodeId,
+    generation_min: u32,
+    selects_running: bool,
+) -> Result<Option<AppliedFile>> {
     let members = shard.replicas.iter().filter(|&&id| id != node_id).map(|&id| configuration.get_node(id).clone());
     let cluster_id = configuration.cluster.id;
     let fetch_text = move |member: &NodeConfiguration| {

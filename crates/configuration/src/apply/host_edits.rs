@@ -67,7 +67,7 @@ pub fn check_revoked_keys(base_texts: &[&str], base: &Plan, table: &RootTable, s
         ensure!(
             !is_signed || revoking_count < WEAK_QUORUM_SIZE,
             "the key {} has been revoked or changed on the replicas' hosts, and this file would make it valid again. Make the \
-             same edit in the file, or run `quorumloop apply --supersede`",
+             same edit in the file, or pass --supersede",
             operator.name.escape_debug()
         );
     }

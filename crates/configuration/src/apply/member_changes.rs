@@ -383,7 +383,7 @@ impl<'a> MemberChanges<'a> {
         let configuration = self.configuration.parse_revision(&new_text)?;
         let mut views = Vec::from_iter(self.views.values().copied());
         sort_views(&mut views, &self.configuration.plan);
-        let activation = Activation::check_nodes(&configuration, &views, self.operator_key)?;
+        let activation = Activation::check_nodes(&configuration, &views, self.operator_key, false)?;
         if let Some((view, cause)) = activation.list_restarts().next() {
             bail!("{} would have to restart, because {}", view.node.name, cause.escape_debug());
         }

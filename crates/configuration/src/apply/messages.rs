@@ -382,7 +382,13 @@ impl ConfigurationStore {
             let own_node = reported_host.get_host().get_node().clone();
             let has_started =
                 |shard: &&Shard| shard.get_active_loops().all(|id| own_node.start_conditions.has_started(id));
-            let is_settled = |shard: &&Shard| shard.loops.clone().all(|id| own_node.start_conditions.is_settled(id));
+            let is_settled = |shard: &&Shard| {
+                // A removed loop counts only while its certificate may need a predecessor. Its step may crash for good.
+                let has_predecessor =
+                    own_node.cluster.predecessors.iter().any(|it| it.select_loops(&shard.loops).is_some());
+                let mut loops = shard.loops.clone().filter(|id| has_predecessor || !shard.masked_loops.contains(id));
+                loops.all(|id| own_node.start_conditions.is_settled(id))
+            };
             let settled_shards = own_node.get_shards().filter(is_settled).map(|shard| (shard.id, shard.generation));
             let file = store.get_newest_file()?;
             let (generation, digest) = (file.plan.generation, file.plan.compute_digest());

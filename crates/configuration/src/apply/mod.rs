@@ -452,7 +452,12 @@ fn apply_revision(
     let (mut views, removed_views): (Vec<_>, Vec<_>) =
         survey.views.iter().chain(&former_survey.views).partition(|view| plan.node_ids.contains_key(&view.node.name));
     sort_views(&mut views, base);
-    let activation = Activation::check_nodes(configuration, &[&views[..], &removed_views].concat(), operator_key)?;
+    let activation = Activation::check_nodes(
+        configuration,
+        &[&views[..], &removed_views].concat(),
+        operator_key,
+        options.allows_restart,
+    )?;
     activation.report_cost(output)?;
     let has_further_steps = has_replacements || table.replica.iter().any(|replica| replica.state.is_some());
     let create_outcome = |is_complete| Revision {

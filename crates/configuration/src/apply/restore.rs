@@ -34,7 +34,8 @@ fn select_generation(generation: u32, unix_time_s: u32) -> Option<u32> {
     }
 }
 
-/// Returns the file to plan from, unless the nodes show their generation. `file` is the table `applied` of `path`.
+/// Returns the file to plan from, unless the nodes show their generation and that is not older than the backup's.
+/// `file` is the table `applied` of `path`.
 pub fn select_base_path(
     path: &Path,
     file: Option<&AppliedFile>,
@@ -43,10 +44,16 @@ pub fn select_base_path(
     operator_key: &PublicKey,
 ) -> Option<PathBuf> {
     let backup_path = AppliedFile::get_path(backup_directory);
+    // Nodes that have lost their disks run their hosts' file, which lacks the loops and the ids of the changes since.
+    let is_outdated = |generation: u32| generation < backup.generation;
+    if is_outdated(file.map_or(0, |file| file.plan.generation))
+        && survey.find_rival(file, operator_key).is_none_or(|(_, rival)| is_outdated(rival.generation))
+    {
+        return Some(backup_path);
+    }
     match file {
         Some(_) if survey.has_report() => None,
-        Some(file) if file.plan.generation >= backup.generation => Some(path.into()),
-        Some(_) => Some(backup_path),
+        Some(_) => Some(path.into()),
         // Ids are positions in such a file, so an edit since the backup may have moved them.
         None => (survey.find_rival(None, operator_key).is_none() && survey.find_initial_plan().is_err())
             .then_some(backup_path),

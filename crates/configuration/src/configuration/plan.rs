@@ -251,7 +251,7 @@ pub fn has_initial_table(text: &str) -> bool {
     parse_generation() == Some(0)
 }
 
-fn remove_applied_table(text: &str) -> Result<String> {
+pub(crate) fn remove_applied_table(text: &str) -> Result<String> {
     let mut document: DocumentMut = text.parse()?;
     document.remove(TABLE_KEY);
     Ok(document.to_string().trim_end().into())

@@ -180,8 +180,11 @@ pub(super) fn select_node_table(path: &Path, name: &str, data_directory: Option<
             }
             // The operator's key may have been replaced since.
             (Some(file), Some(stored)) if stored.plan.generation == generation => file.check_succession(&stored)?,
-            (Some(file), _) if generation > 0 => {
-                file.table.verify_signature(&file.cluster_id, &file.operator_public_key)?
+            // So it may for a node that has missed this generation. The former key has then signed it.
+            (Some(file), stored) if generation > 0 => {
+                let verify = |key| file.table.verify_signature(&file.cluster_id, key);
+                let former_key = stored.as_ref().map(|stored| &stored.operator_public_key);
+                verify(&file.operator_public_key).or_else(|error| former_key.map_or(Err(error), verify))?
             }
             _ => {}
         }

@@ -26,6 +26,8 @@ pub struct Reloader {
     pub library_hash: Option<u64>,
     /// Of the configuration file at the start, or at the last reload that used it.
     file_hash: Mutex<Option<u64>>,
+    /// The last reload has not applied all of the file.
+    pub is_incomplete: bool,
     pub data_directory: PathBuf,
     pub store: Arc<ConfigurationStore>,
 }
@@ -49,6 +51,7 @@ impl Reloader {
             current_configuration: Arc::new(Mutex::new(configuration.clone())),
             library_hash: hash_library(configuration),
             file_hash: hash_file(&configuration.path).ok().into(),
+            is_incomplete: false,
             data_directory: data_directory.into(),
             store: ConfigurationStore::new(configuration, &node.name, data_directory).into(),
         }
@@ -83,7 +86,7 @@ impl Reloader {
         Ok(write_with_timeout(SAVE_DURATION_MAX, move || store.store_file(file).map_err(std::io::Error::other))?)
     }
 
-    pub fn reload_configuration(&self, host: &SystemHost, peers: &mut Peers, telemetry: &Telemetry) {
+    pub fn reload_configuration(&mut self, host: &SystemHost, peers: &mut Peers, telemetry: &Telemetry) {
         let path = peers.configuration.path.clone();
         let cause = match self.apply_file(host, peers, telemetry) {
             Ok(unapplied) if unapplied.is_empty() => {
@@ -100,6 +103,7 @@ impl Reloader {
                 Some(format!("{error:#}"))
             }
         };
+        self.is_incomplete = cause.is_some();
         telemetry.observer.set_alarm(AlarmKind::ReloadIncomplete, cause);
     }
 

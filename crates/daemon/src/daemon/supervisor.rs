@@ -94,7 +94,13 @@ pub fn supervise_node(
             reload_configuration(node);
         }
         if let Ok(ChangeRequest { file, action, response }) = requests.recv_timeout(POLL_INTERVAL) {
-            _ = response.send(node.execute_change(&file, action));
+            let generation = node.peers.configuration.plan.generation;
+            let result = node.execute_change(&file, action);
+            // The host's file may have waited for this generation, and can have later keys than the stored one.
+            if node.reloader.is_incomplete && node.peers.configuration.plan.generation != generation {
+                reload_configuration(node);
+            }
+            _ = response.send(result);
         }
         node.role.close_removed_devices(Instant::now());
         let new_count = node.runtime.get_current_host().get_host().get_node().cluster.program.list_added_hashes().len();
