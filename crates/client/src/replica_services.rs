@@ -20,9 +20,9 @@ impl ReplicaServices {
         self.artifacts.completeness.wait_for_complete_pass()
     }
 
-    /// Copies the entries of the last 90 days that 2 of `peer_ids` have.
-    pub fn copy_audit_log(&self, peer_ids: &[NodeId]) -> Result<()> {
-        self.audit_repair.copy_log(peer_ids)
+    /// Copies the entries of the last 90 days that 2 of `peer_ids` have. `note_progress` gets their number so far.
+    pub fn copy_audit_log(&self, peer_ids: &[NodeId], note_progress: impl Fn(usize)) -> Result<()> {
+        self.audit_repair.copy_log(peer_ids, note_progress)
     }
 }
 

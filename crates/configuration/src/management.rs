@@ -17,7 +17,7 @@ use quorumloop_node::draw_random_bytes;
 use quorumloop_wire::{ClusterId, Keyring, VerifyingKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::collections::HashMap;
 use std::io::{self, Read, Write};
 use std::net::TcpListener;
@@ -57,7 +57,8 @@ struct Envelope {
 /// A decoded request whose handler has not run yet.
 struct Call {
     pool_name: &'static str,
-    run_handler: Box<dyn FnOnce() -> Result<Value>>,
+    /// Returns the encoded response. A tree of values in between would take many times its size.
+    run_handler: Box<dyn FnOnce() -> Result<Vec<u8>>>,
 }
 
 type Handler = Box<dyn Fn(Value) -> Result<Call> + Send + Sync>;
@@ -73,7 +74,10 @@ impl Handlers {
         let decode_arguments = move |arguments| {
             let (request, handle) = (serde_json::from_value::<R>(arguments)?, handle.clone());
             let pool_name = request.get_pool_name();
-            Ok(Call { pool_name, run_handler: Box::new(move || Ok(serde_json::to_value(handle(request)?)?)) })
+            Ok(Call {
+                pool_name,
+                run_handler: Box::new(move || Ok(serde_json::to_vec(&Ok::<_, ()>(handle(request)?))?)),
+            })
         };
         self.0.insert(R::NAME, Box::new(decode_arguments));
     }
@@ -84,7 +88,8 @@ impl Handlers {
     }
 
     pub fn answer_request(&self, request: &[u8]) -> Result<Value> {
-        (self.decode_request(request)?.run_handler)()
+        let response = (self.decode_request(request)?.run_handler)()?;
+        Ok(serde_json::from_slice::<Value>(&response)?["Ok"].take())
     }
 
     /// Serves until the process exits.
@@ -103,8 +108,9 @@ impl Handlers {
             }
             let shared_message = cache.as_ref().map_or_else(Arc::default, |cache| cache.share_response(&request));
             let message = shared_message.get_or_init(|| {
-                let response = call.and_then(|call| (call.run_handler)()).map_err(|error| format!("{error:#}"));
-                let response = serde_json::to_vec(&response).expect("a JSON value has only strings as keys");
+                let response = call.and_then(|call| (call.run_handler)());
+                let response =
+                    response.unwrap_or_else(|error| json!({ "Err": format!("{error:#}") }).to_string().into());
                 let signature = keyring.sign_bytes(&get_signed_bytes(&keyring.cluster_id, &request, &response));
                 [&signature[..], &response].concat()
             });

@@ -8,7 +8,7 @@ use super::reading::LogReader;
 use super::record::Record;
 use super::recovery::SavedReceipts;
 use crate::ServiceContext;
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
 use quorumloop_node::{read_system_clock, write_atomically};
@@ -30,16 +30,21 @@ const INTERVAL_MAX: Duration = Duration::from_secs(600);
 /// Has the time up to which the log has been found complete.
 const PROGRESS_FILE_NAME: &str = "compared_until";
 
+/// Passes records to the writer, and returns whether the disk has taken them.
+type RecordAppender = dyn Fn(Vec<Record>) -> bool + Send;
+
 pub(crate) struct Repair {
     context: ServiceContext,
     files: LogFiles,
-    /// Passes records to the writer, and waits for it. Its lock is held during a comparison, so that no two copy one entry.
-    append_records: Mutex<Box<dyn Fn(Vec<Record>) + Send>>,
+    /// Its lock is held from the search for missing entries to their write, so that no two comparisons copy one entry.
+    append_records: Mutex<Box<RecordAppender>>,
 }
 
 /// The result of one pass over the peers' logs.
 struct Comparison {
     copied_count: usize,
+    /// The disk has taken those.
+    is_saved: bool,
     /// A line for each peer that has not answered.
     failures: Vec<String>,
 }
@@ -48,7 +53,7 @@ impl Repair {
     pub(super) fn start_thread(
         context: ServiceContext,
         files: LogFiles,
-        append_records: impl Fn(Vec<Record>) + Send + 'static,
+        append_records: impl Fn(Vec<Record>) -> bool + Send + 'static,
     ) -> Result<Arc<Self>> {
         let repair = Arc::new(Self { context, files, append_records: Mutex::new(Box::new(append_records)) });
         let thread_repair = repair.clone();
@@ -97,15 +102,15 @@ impl Repair {
             let end = read_system_clock().now - ENTRY_AGE_MIN;
             let progress = self.read_progress(end);
             let start = if partial_progress <= end { progress.max(partial_progress) } else { progress };
-            let mut comparison = self.copy_entries(&configuration, &peers, self.select_times(start, end));
+            let mut comparison = self.copy_entries(&configuration, &peers, self.select_times(start, end), drop);
             if comparison.failures.is_empty() && start > progress {
-                comparison = self.copy_entries(&configuration, &peers, self.select_times(progress, end));
+                comparison = self.copy_entries(&configuration, &peers, self.select_times(progress, end), drop);
             }
             if peers.len() - comparison.failures.len() < WEAK_QUORUM_SIZE {
                 continue;
             }
             // The peers' records are better than those from a receipt.
-            if let Some(receipts) = saved_receipts.take() {
+            if let Some(receipts) = saved_receipts.take_if(|_| comparison.is_saved) {
                 self.append_records.lock()(receipts.create_missing_records(&self.files));
             }
             if comparison.copied_count == 0 {
@@ -118,21 +123,17 @@ impl Repair {
         }
     }
 
-    /// Copies what the former members of a shard have logged, and fails unless this replica's log then has it.
-    pub fn copy_log(&self, peer_ids: &[NodeId]) -> Result<()> {
+    /// Copies what the former members of a shard have logged, and fails unless this replica's log then has it. `note_progress` gets
+    /// the number of entries that it has compared.
+    pub fn copy_log(&self, peer_ids: &[NodeId], note_progress: impl Fn(usize)) -> Result<()> {
         let (configuration, end) = ((self.context.read_configuration)(), read_system_clock().now);
         let peers = Vec::from_iter(peer_ids.iter().filter_map(|&node_id| configuration.find_node(node_id)));
-        // The second pass finds out whether the disk has taken the entries of the first.
-        for _ in 0..2 {
-            let Comparison { copied_count, failures } =
-                self.copy_entries(&configuration, &peers, self.select_times(0, end));
-            // A faulty member must not block its own replacement, and any 3 include 2 correct ones.
-            ensure!(failures.is_empty() || peers.len() - failures.len() >= QUORUM_SIZE, "{}", failures.join("; "));
-            if copied_count == 0 {
-                return Ok(());
-            }
-        }
-        bail!("its disk has not taken the entries")
+        let Comparison { is_saved, failures, .. } =
+            self.copy_entries(&configuration, &peers, self.select_times(0, end), note_progress);
+        // A faulty member must not block its own replacement, and any 3 include 2 correct ones.
+        ensure!(failures.is_empty() || peers.len() - failures.len() >= QUORUM_SIZE, "{}", failures.join("; "));
+        ensure!(is_saved, "its disk has not taken the entries");
+        Ok(())
     }
 
     fn copy_entries(
@@ -140,12 +141,16 @@ impl Repair {
         configuration: &Configuration,
         peers: &[&NodeConfiguration],
         times: Range<Time>,
+        note_progress: impl Fn(usize),
     ) -> Comparison {
-        let (append_records, node_id) = (self.append_records.lock(), (self.context.read_node)().get_id());
+        let node_id = (self.context.read_node)().get_id();
         let other_shards = configuration.cluster.shards.iter().filter(|shard| !shard.replicas.contains(&node_id));
         let other_loops = other_shards.map(|shard| shard.loops.clone()).filter(|loops| !loops.is_empty()).collect();
-        let (mut reader, mut copied_count) = (LogReader::new(configuration, peers.into(), times, false), 0);
-        for entries in reader.by_ref() {
+        let mut reader = LogReader::new(configuration, peers.into(), times, false);
+        let (mut compared_count, mut copied_count, mut is_saved) = (0, 0, true);
+        while let Some(entries) = is_saved.then(|| reader.next()).flatten() {
+            let append_records = self.append_records.lock();
+            compared_count += entries.len();
             let mut missing_entries = MissingEntries::new(entries, &other_loops);
             // A replica that was down logs a change when it runs it.
             for margin in [TIME_MARGIN, DAY] {
@@ -155,9 +160,10 @@ impl Repair {
             }
             let records = missing_entries.create_records(&other_loops);
             copied_count += records.len();
-            append_records(records);
+            is_saved = append_records(records);
+            note_progress(compared_count);
         }
-        Comparison { copied_count, failures: reader.failures.into_values().collect() }
+        Comparison { copied_count, is_saved, failures: reader.failures.into_values().collect() }
     }
 }
 

@@ -42,8 +42,8 @@ enum Message {
     Commands(Time, Arc<str>, Vec<ReceivedCommand>),
     /// From the peers' logs.
     Records(Vec<Record>),
-    /// The thread drops it once the log has every result that the states show.
-    Flush(Sender<()>),
+    /// It gets whether the disk has the earlier records, and every result that the states show.
+    Flush(Sender<bool>),
 }
 
 /// Passes commands to the thread.
@@ -82,11 +82,11 @@ impl AuditRecorder {
         };
         let repair_sender = sender.clone();
         let repair = Repair::start_thread(context.clone(), writer.files.clone(), move |records| {
-            for chunk in records.chunks(QUEUE_LENGTH_MAX / 2) {
+            records.chunks(QUEUE_LENGTH_MAX / 2).all(|chunk| {
                 let (sender, completion) = channel();
                 _ = [Message::Records(chunk.into()), Message::Flush(sender)].map(|message| repair_sender.send(message));
-                _ = completion.recv();
-            }
+                completion.recv() == Ok(true)
+            })
         })?;
         std::thread::Builder::new().name("audit".into()).spawn(move || writer.write_log(&messages))?;
         Ok(Self { sender, repair, recent_requests: Mutex::default(), hash_keys: RandomState::new() })
@@ -164,6 +164,7 @@ impl Writer {
             drop(mailbox);
             self.add_configuration_change();
             let cause = self.write_records().err().map(|error| format!("{}: {error}", self.files.directory.display()));
+            flushes.into_iter().for_each(|sender| _ = sender.send(cause.is_none()));
             if std::mem::replace(&mut alarm_cause, cause.clone()) != cause {
                 (self.context.set_alarm)(AlarmKind::AuditFailed, cause);
             }

@@ -23,6 +23,8 @@ struct Progress {
     /// What the thread is doing, or why it has stopped; `None` once it has all.
     task: Option<String>,
     has_failed: bool,
+    /// Of the audit log.
+    entry_count: usize,
     /// See [`History::copy_samples`].
     next_times: [Time; 2],
 }
@@ -42,7 +44,16 @@ impl Handover {
 
     fn copy_data(&self, shards: &[&Shard], peers: &[NodeId]) -> Result<()> {
         self.services.wait_for_artifacts().context("cannot get the artifacts")?;
-        self.services.copy_audit_log(peers).context("cannot copy the audit log")?;
+        let note_entries = |entry_count| {
+            // A repetition after a failure is no progress until it gets further.
+            self.update_progress(shards, |progress| {
+                if entry_count > progress.entry_count {
+                    progress.entry_count = entry_count;
+                    progress.task = Some(format!("copies the audit log, and has got {entry_count} entries"));
+                }
+            });
+        };
+        self.services.copy_audit_log(peers, note_entries).context("cannot copy the audit log")?;
         let next_times =
             shards.iter().map(|shard| self.progress.lock()[&shard.id].next_times).min().unwrap_or_default();
         let note_progress = |next_times, sample_count| {
