@@ -46,6 +46,7 @@ define_alarm_kinds! {
     CheckpointsUnsaved = "checkpoints_unsaved", Node, "warning", "cannot save checkpoints";
     RecordingFailed = "recording_failed", Node, "warning", "cannot record";
     ArtifactMissing = "artifact_missing", Node, "warning", "cannot get or save a schedule or a program";
+    ThreadFailed = "thread_failed", Node, "critical", "a thread has panicked";
     AuditFailed = "audit_failed", Configuration, "warning", "cannot write the audit log";
     IncidentUnsaved = "incident_unsaved", Configuration, "warning", "cannot save an incident";
     HistoryUnsaved = "history_unsaved", Configuration, "warning", "cannot save the history";

@@ -16,7 +16,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::thread::{Builder, JoinHandle, park_timeout};
+use std::thread::{JoinHandle, park_timeout};
 use std::time::{Duration, Instant};
 
 /// In a replica's data directory.
@@ -137,8 +137,8 @@ impl History {
         let mut sampler = Sampler { history: history.clone(), configuration, formats, loop_count: 0, spare };
         sampler.take_samples();
         let mut threads = HistoryThreads { history: history.clone(), threads: Vec::new() };
-        threads.threads.push(Builder::new().name("sampler".into()).spawn(move || sampler.run_until_stopped())?);
-        threads.threads.push(Builder::new().name("history".into()).spawn(move || history.write_until_stopped())?);
+        threads.threads.push(quorumloop_node::spawn_service_thread("sampler", move || sampler.run_until_stopped())?);
+        threads.threads.push(quorumloop_node::spawn_service_thread("history", move || history.write_until_stopped())?);
         Ok(threads)
     }
 

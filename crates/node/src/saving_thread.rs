@@ -31,7 +31,7 @@ impl SavingThread {
         run_writes: impl FnOnce(StopSignal) + Send + 'static,
     ) -> io::Result<Self> {
         let ((stop_sender, stop_receiver), (exit_sender, exit_receiver)) = (channel(), channel());
-        std::thread::Builder::new().name(name.into()).spawn(move || {
+        crate::spawn_service_thread(name, move || {
             run_writes(StopSignal(stop_receiver));
             _ = exit_sender.send(());
         })?;

@@ -136,7 +136,7 @@ impl NoticeExchange {
         let state =
             Arc::new(Mutex::new(State { configuration, recorder, announcements: Vec::new(), clock: clock.clone() }));
         let weak_state = Arc::downgrade(&state);
-        std::thread::Builder::new().name("notices".into()).spawn(move || send_notices(&weak_state, &clock))?;
+        quorumloop_node::spawn_service_thread("notices", move || send_notices(&weak_state, &clock))?;
         Ok(Self(state))
     }
 

@@ -66,7 +66,7 @@ pub(super) fn start_maintenance(store: Arc<ArtifactStore>, context: ServiceConte
     };
     let hashes = maintenance.list_named_artifacts().0.into_keys().chain(list_stored_artifacts(&maintenance.context));
     BTreeSet::from_iter(hashes).into_iter().for_each(|hash| _ = maintenance.store.load_artifact(hash));
-    let handle = std::thread::Builder::new().name("artifacts".into()).spawn(move || {
+    let handle = quorumloop_node::spawn_service_thread("artifacts", move || {
         loop {
             maintenance.update_artifacts();
             std::thread::sleep(POLL_INTERVAL_MIN);

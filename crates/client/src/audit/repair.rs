@@ -57,7 +57,7 @@ impl Repair {
     ) -> Result<Arc<Self>> {
         let repair = Arc::new(Self { context, files, append_records: Mutex::new(Box::new(append_records)) });
         let thread_repair = repair.clone();
-        std::thread::Builder::new().name("audit-repair".into()).spawn(move || thread_repair.repair_log())?;
+        quorumloop_node::spawn_service_thread("audit-repair", move || thread_repair.repair_log())?;
         Ok(repair)
     }
 

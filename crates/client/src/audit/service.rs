@@ -88,7 +88,7 @@ impl AuditRecorder {
                 completion.recv() == Ok(true)
             })
         })?;
-        std::thread::Builder::new().name("audit".into()).spawn(move || writer.write_log(&messages))?;
+        quorumloop_node::spawn_service_thread("audit", move || writer.write_log(&messages))?;
         Ok(Self { sender, repair, recent_requests: Mutex::default(), hash_keys: RandomState::new() })
     }
 

@@ -65,5 +65,5 @@ pub fn start_thread(
         let store_file = || if store.has_later_file(&file.plan) { Ok(()) } else { store.store_file(file.clone()) };
         repeat_attempt(store_file, |error| tracing::warn!("cannot store the configuration: {error}"));
     };
-    std::thread::Builder::new().name("catch-up".into()).spawn(catch_up).map(drop)
+    quorumloop_node::spawn_service_thread("catch-up", catch_up).map(drop)
 }

@@ -60,7 +60,7 @@ impl ClockMonitor {
         let limit = peers.configuration.cluster.settings.timing.delay_bound_ns / 2;
         let (locals, (requests, pending_requests)) =
             (peers.list_node_addresses(node_id), sync_channel::<Vec<Target>>(1));
-        std::thread::Builder::new().name("clock".into()).spawn(move || {
+        quorumloop_node::spawn_service_thread("clock", move || {
             let mut offsets = BTreeMap::<NodeId, Offset>::new();
             for targets in pending_requests {
                 let measure_offset = |target: &Target| {

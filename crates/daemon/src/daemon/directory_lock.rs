@@ -19,7 +19,7 @@ fn open_directory(directory: &Path) -> io::Result<File> {
     std::fs::create_dir_all(directory)?;
     if directory.read_dir()?.next().is_none() {
         let directory = directory.to_owned();
-        std::thread::Builder::new().name("directory".into()).spawn(move || {
+        quorumloop_node::spawn_service_thread("directory", move || {
             if let Err(error) = create_directory_durably(&directory) {
                 tracing::warn!("cannot sync {}: {error}", directory.display());
             }

@@ -91,7 +91,7 @@ pub fn start_service(
     let (handover, (sender, shard_ids)) =
         (Arc::new(Handover { context, services, history, progress: Mutex::default() }), channel());
     let copier = handover.clone();
-    std::thread::Builder::new().name("handover".into()).spawn(move || {
+    quorumloop_node::spawn_service_thread("handover", move || {
         for shard_id in &shard_ids {
             std::thread::sleep(BATCHING_DELAY);
             copier.copy_shards(&shard_ids.try_iter().chain([shard_id]).collect());

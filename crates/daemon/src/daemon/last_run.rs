@@ -92,7 +92,7 @@ impl RunLog {
         let previous = fs::read(&path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
         let downtime = previous.map_or(0, |previous| run.follow_run(previous));
         let (stop, stop_receiver) = channel();
-        std::thread::Builder::new().name("last-run".into()).spawn(move || {
+        quorumloop_node::spawn_service_thread("last-run", move || {
             // The writes of `periods` raise the alarm for a failed disk.
             _ = run.update_file(&path);
             while stop_receiver.recv_timeout(UPDATE_INTERVAL) == Err(RecvTimeoutError::Timeout) {

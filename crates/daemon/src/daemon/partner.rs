@@ -104,5 +104,5 @@ pub fn start_miss_exchange(
         observer.lock_observer().close_pair_misses(&answer, is_refused, asked_at);
         std::thread::sleep(POLL_INTERVAL);
     };
-    std::thread::Builder::new().name("partner".into()).spawn(exchange_misses).map(drop)
+    quorumloop_node::spawn_service_thread("partner", exchange_misses).map(drop)
 }

@@ -48,5 +48,5 @@ pub fn start_thread(data_directory: &Path, observer: SharedObserver) -> io::Resu
             _ = PresenceFile { updated_at, links }.write_file(&path);
         }
     };
-    std::thread::Builder::new().name("presence".into()).spawn(update_file).map(drop)
+    quorumloop_node::spawn_service_thread("presence", update_file).map(drop)
 }

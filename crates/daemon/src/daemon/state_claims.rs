@@ -152,7 +152,7 @@ pub fn start_exchange(
     exchange.update_start_conditions(&BTreeMap::new());
     for &peer in BTreeSet::from_iter(exchange.loops.iter().flat_map(|awaited| &awaited.peers)) {
         let exchange = exchange.clone();
-        std::thread::Builder::new().name("state-claims".into()).spawn(move || exchange.poll_peer(peer))?;
+        quorumloop_node::spawn_service_thread("state-claims", move || exchange.poll_peer(peer))?;
     }
     Ok(())
 }

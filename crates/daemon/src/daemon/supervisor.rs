@@ -8,6 +8,7 @@ use super::network_monitor::NetworkMonitor;
 use super::running_node::RunningNode;
 use crate::observer::Observer;
 use anyhow::Result;
+use quorumloop_alarm::AlarmKind;
 use quorumloop_configuration::NodeKind;
 use quorumloop_configuration::apply::{ChangeAction, Transition};
 use quorumloop_configuration::stored::AppliedFile;
@@ -117,6 +118,9 @@ pub fn supervise_node(
             probed_at = Instant::now();
         }
         if logged_at.elapsed() >= ALARM_INTERVAL {
+            let cause =
+                quorumloop_node::find_failed_thread().map(|name| format!("{name} has stopped; restart the node"));
+            telemetry.observer.lock_observer().alarms.set_alarm(AlarmKind::ThreadFailed, cause);
             health.update_observer(&mut telemetry.observer.lock_observer());
             if let Some(devices) = role.find_actuator_devices() {
                 devices.update_alarms(&mut telemetry.observer.lock_observer().alarms);

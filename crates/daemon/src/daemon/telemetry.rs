@@ -25,7 +25,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::thread::{Builder, JoinHandle};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 /// Records from before a larger correction of the starting time are not on the timeline.
@@ -334,10 +334,10 @@ impl Telemetry {
             let (observer, notices) = (telemetry.observer.clone(), telemetry.notices.clone());
             let recorder = Recorder::new(configuration.clone(), data_directory);
             let run = move || run_recorder(recorder, inputs, backlog, observer, notices, is_replica, clock);
-            telemetry.threads.push(Builder::new().name("recorder".into()).spawn(run)?);
+            telemetry.threads.push(quorumloop_node::spawn_service_thread("recorder", run)?);
         }
         let is_stopping = telemetry.is_stopping.clone();
-        telemetry.threads.push(Builder::new().name("observer".into()).spawn(move || {
+        telemetry.threads.push(quorumloop_node::spawn_service_thread("observer", move || {
             while !is_stopping.load(Relaxed) {
                 drain.lock().drain_rings();
                 std::thread::sleep(DRAIN_INTERVAL);
