@@ -70,6 +70,8 @@ mod modules;
 mod networks;
 #[path = "deployment/operator_keys.rs"]
 mod operator_keys;
+#[path = "deployment/parameter_edits.rs"]
+mod parameter_edits;
 #[cfg(target_arch = "x86_64")]
 #[path = "deployment/parameters.rs"]
 mod parameters;

@@ -2,13 +2,13 @@
 
 use super::backup::restore_artifacts;
 use super::deployment::ConfigurationArguments;
-use super::file_parameters::{check_parameters, follow_file};
+use super::file_parameters::{check_parameters, follow_file, report_deferred_edits};
 use super::output::OutputArguments;
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 use quorumloop_configuration::apply::{ApplyOptions, RevisionOptions, apply_file};
 use quorumloop_configuration::create_node_key;
-use quorumloop_configuration::keys::format_public_key;
+use quorumloop_configuration::keys::{OPERATOR_NAME, format_public_key, get_key_path, read_key_file};
 use quorumloop_controller::{Registry, Retention};
 use std::io::Write;
 use std::path::PathBuf;
@@ -144,12 +144,16 @@ fn apply_change(arguments: ApplyArguments, backup_directory: Option<PathBuf>, re
     };
     let mut output = arguments.output.start_output();
     let mut outcome = apply_file(&arguments.configuration.path, &options, registry, &mut output)?;
-    let path = &arguments.configuration.path;
-    let result = match &options.backup_directory {
+    let read_key = || {
+        let configuration = &outcome.configuration;
+        let key_path = options.key_path.clone().unwrap_or(get_key_path(&configuration.get_directory(), OPERATOR_NAME));
+        read_key_file(&key_path, OPERATOR_NAME, &configuration.operator_public_key)
+    };
+    let result = match options.backup_directory {
         _ if options.is_dry_run => Ok(true),
-        Some(directory) => restore_artifacts(directory, path, options.key_path, registry, &mut output).map(|()| true),
-        None if options.defers_activation => Ok(true),
-        None => follow_file(path, options.key_path, outcome.is_complete, registry, &mut output),
+        Some(_) => read_key().and_then(|key| restore_artifacts(&outcome, &key, &mut output)).map(|()| true),
+        None if options.defers_activation => report_deferred_edits(&outcome, &mut output).map(|()| true),
+        None => read_key().and_then(|key| follow_file(&outcome, &key, &mut output)),
     };
     // The nodes have the file by now, and the exit status of an error would say that nothing has changed.
     outcome.is_complete &= result.or_else(|error| writeln!(output, "{error:#}. Run `apply` again.").map(|()| false))?;

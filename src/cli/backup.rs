@@ -4,12 +4,11 @@ use super::deployment::OperatorArguments;
 use anyhow::Result;
 use clap::Args;
 use quorumloop_client::artifacts::{fetch_artifact, upload_programs};
-use quorumloop_configuration::Configuration;
-use quorumloop_configuration::apply::{ARTIFACT_DIRECTORY_NAME, Backup, BackupSummary, create_backup};
-use quorumloop_configuration::keys::{OPERATOR_NAME, get_key_path, read_key_file};
+use quorumloop_configuration::apply::{ARTIFACT_DIRECTORY_NAME, ApplyOutcome, BackupSummary, create_backup};
 use quorumloop_controller::Registry;
+use quorumloop_wire::SecretKey;
 use std::io::{Write, stdout};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 #[derive(Args)]
@@ -45,19 +44,10 @@ pub fn run_backup(arguments: BackupArguments, registry: &Registry) -> Result<Exi
     Ok(ExitCode::SUCCESS)
 }
 
-/// Gives the replicas of the restored file `path` the programs of the backup in `directory`, or says how they get them.
-pub fn restore_artifacts(
-    directory: &Path,
-    path: &Path,
-    key_path: Option<PathBuf>,
-    registry: &Registry,
-    output: &mut dyn Write,
-) -> Result<()> {
-    let artifacts = Backup::read_from_directory(directory)?.artifacts;
-    let configuration = &Configuration::read_file(path, registry)?;
-    let key_path = key_path.unwrap_or(get_key_path(&configuration.get_directory(), OPERATOR_NAME));
-    let key = read_key_file(&key_path, OPERATOR_NAME, &configuration.operator_public_key)?;
-    if let Err(error) = upload_programs(configuration, &key, artifacts.values().map(Vec::as_slice)) {
+/// Gives the replicas the programs that the restored states name, or says how they get them.
+pub fn restore_artifacts(outcome: &ApplyOutcome, key: &SecretKey, output: &mut dyn Write) -> Result<()> {
+    let ApplyOutcome { configuration, restored_artifacts, .. } = outcome;
+    if let Err(error) = upload_programs(configuration, key, restored_artifacts.values().map(Vec::as_slice)) {
         let path = configuration.get_directory().join(ARTIFACT_DIRECTORY_NAME);
         writeln!(output, "Copy {} beside the configuration file on each replica's host: {error:#}.", path.display())?;
     }

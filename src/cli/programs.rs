@@ -151,7 +151,7 @@ fn send_change(
             directory,
             registry,
             |&Recipient { configuration, key, loops, issued_at, .. }| {
-                Ok(change_programs(configuration, key, loops, change, issued_at, |_| ())?.dispatch)
+                Ok(change_programs(configuration, key, loops, change, issued_at, |_| ())?.into_results(loops))
             },
         );
     }

@@ -74,7 +74,7 @@ impl StagedDeployment<'_> {
         plan.upload_artifacts(key, |_| ())?;
         let switches = plan.list_switches().map(|(loop_id, artifact)| (loop_id, artifact.clone()));
         self.sent_programs.lock().entry(member.name.clone()).or_default().extend(switches);
-        Ok(plan.send_commands(key, issued_at)?.dispatch)
+        Ok(plan.send_commands(key, issued_at)?.into_results(loops))
     }
 
     fn send_stage(&mut self, members: &[Member], retry: Option<Retry>) {

@@ -20,6 +20,9 @@
 #ifndef LATCHING_TARGET
 #define LATCHING_TARGET 99
 #endif
+#ifndef DEFAULT_GAIN
+#define DEFAULT_GAIN 1
+#endif
 #ifndef FIELD_NAME
 #define FIELD_NAME "target"
 #endif
@@ -56,7 +59,7 @@ static void execute_step(void *bytes, const quorumloop_input *input, float *setp
 }
 
 const quorumloop_parameter *quorumloop_get_parameters(size_t *count) {
-    static const quorumloop_parameter parameters[] = {{"gain", NULL, 1, 100, 1}, {"limit", "kW", 1, 1000, 100}};
+    static const quorumloop_parameter parameters[] = {{"gain", NULL, 1, 100, DEFAULT_GAIN}, {"limit", "kW", 1, 1000, 100}};
     *count = 2;
     return parameters;
 }

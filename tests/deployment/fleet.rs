@@ -379,3 +379,14 @@ fn a_deployment_goes_in_stages_and_rolls_back_exactly_its_own_switches_when_one_
     fleet.run_with_fleet("rollback --site b", "outcome");
     wait_until("the new programs", || read_programs() == [json!([2, 3.0]), json!([1, 3.0]), json!([2, 3.0])]);
 }
+
+#[test]
+fn a_change_of_a_fleet_reports_its_warnings() {
+    let mut fleet = Fleet::new(&["north"]);
+    fleet.sites[0].start_nodes();
+    fleet.sites[0].run_command(&format!("dispatch --all active_power_kw=2000 {RUN_VALUES}"), 0);
+    let output = fleet.workstation.run_command("set --fleet fleet rated_power_kw=1000", 0);
+    assert!(output.contains("1 warned (north): the command in force is clamped: active_power_kw = 2000"), "{output}");
+    let (loops, result) = fleet.run_with_fleet("set rated_power_kw=900", "loops");
+    assert!(loops[0][0]["warnings"][0].as_str().is_some_and(|text| text.contains("is clamped")), "{result}");
+}

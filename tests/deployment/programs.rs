@@ -11,12 +11,12 @@ const REPLICA_NAMES: &[&str] = NODE_NAMES.split_at(2).1;
 
 /// What the actuator node has applied in one period.
 #[derive(Clone, Copy, Debug)]
-struct Application {
-    period: i64,
-    epoch: i64,
-    integral: f64,
-    version: f64,
-    target: f64,
+pub(crate) struct Application {
+    pub period: i64,
+    pub epoch: i64,
+    pub integral: f64,
+    pub version: f64,
+    pub target: f64,
 }
 
 impl Site {
@@ -36,7 +36,7 @@ impl Site {
         site
     }
 
-    fn list_integrator_outputs(&self, loop_id: u32) -> Vec<Application> {
+    pub(crate) fn list_integrator_outputs(&self, loop_id: u32) -> Vec<Application> {
         let arguments = format!("data/actuator0 --loops {loop_id} --controller-library libfirst.so");
         let convert_line = |line: &Value| {
             let [integral, version, target] = serde_json::from_value(line["setpoints"].clone()).unwrap();
@@ -48,7 +48,7 @@ impl Site {
 
     /// Waits until two new applications of the loop show `version`, `gain` and `target`.
     #[track_caller]
-    fn wait_for_program(&self, loop_id: u32, version: f64, gain: f64, target: f64) {
+    pub(crate) fn wait_for_program(&self, loop_id: u32, version: f64, gain: f64, target: f64) {
         let former_count = self.list_integrator_outputs(loop_id).len();
         wait_until(&format!("loop {loop_id} has version {version}, gain {gain} and target {target}"), || {
             matches!(self.list_integrator_outputs(loop_id)[former_count..], [.., before, last]
@@ -59,7 +59,7 @@ impl Site {
 
     /// Returns the period in which the change has taken effect on all of its loops.
     #[track_caller]
-    fn change_program(&self, arguments: &str) -> i64 {
+    pub(crate) fn change_program(&self, arguments: &str) -> i64 {
         let report = self.read_json_output(&format!("{arguments} --json"));
         let periods =
             Vec::from_iter(report["loops"].as_array().unwrap().iter().map(|it| it["period"].as_i64().unwrap()));
@@ -72,7 +72,7 @@ impl Site {
         assert!(text.contains(expected), "{arguments}: expected {expected:?} in {text}");
     }
 
-    fn read_programs(&self) -> Value {
+    pub(crate) fn read_programs(&self) -> Value {
         let status = self.create_command("status --json").output().unwrap().stdout;
         let groups = serde_json::from_slice::<Value>(&status).unwrap()["programs"].as_array().unwrap().clone();
         groups.iter().map(|group| json!([group["loops"], group["version"], group["changed_parameters"]])).collect()
@@ -281,16 +281,6 @@ fn a_change_with_a_restart_keeps_the_parameters_and_needs_the_deployed_controlle
 }
 
 #[test]
-#[should_panic(expected = "the rollback has not undone the set")]
-fn known_issue_an_apply_that_adopts_a_deployed_controller_keeps_the_rollback_target() {
-    let site = Site::start_integrators(1, "");
-    for arguments in ["deploy libfirst.so --all", "set gain=7 --all", "apply", "rollback --all"] {
-        site.run_command(arguments, 0);
-    }
-    assert!(!site.read_programs().to_string().contains("gain"), "the rollback has not undone the set");
-}
-
-#[test]
 fn a_backup_has_the_deployed_programs_and_a_restore_gives_them_to_running_and_to_stopped_replicas() {
     let mut site = Site::start_integrators(1, "");
     site.change_program("deploy libsecond.so gain=4 --all");
@@ -349,5 +339,22 @@ const quorumloop_indicator *quorumloop_get_indicators(size_t *count) {
         let status: Value =
             serde_json::from_slice(&site.create_command("status --json").output().unwrap().stdout).unwrap();
         [&status["loops"][0]["state"], &status["loops"][1]["state"]] == ["running", "upgraded"]
+    });
+}
+
+#[test]
+fn a_replica_with_an_empty_disk_fetches_the_programs_of_all_loops_in_bundles() {
+    const LOOP_COUNT: usize = 40;
+    let mut site = Site::new(LOOP_COUNT);
+    let tables = (0..LOOP_COUNT).map(|index| format!("loop_parameters.{index}.rated_power_kw = {}\n", 2000 + index));
+    site.edit_configuration("[[site]]\n", &format!("[[site]]\n{}", String::from_iter(tables)));
+    site.start_nodes();
+    site.run_command("set --all droop_percent=4", 0);
+    site.stop_node("replica3", Signal::KILL);
+    fs::remove_dir_all(site.get_path("data/replica3")).unwrap();
+    site.start_node("replica3");
+    site.wait_for_recovery();
+    wait_until("the replica has fetched a bundle", || {
+        fs::read_to_string(site.get_path("replica3.log")).unwrap().contains(" programs from the peers")
     });
 }

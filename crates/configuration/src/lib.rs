@@ -29,6 +29,7 @@ pub mod server;
 pub mod votes;
 
 pub use address::Address;
+pub use configuration::parameters::FileParameters;
 pub use configuration::{
     Configuration, FlightRecorderSettings, NodeConfiguration, NodeKind, ReplicaState, RunningController, Site,
     TelemetrySettings, TripCondition, layout, members, plan, read_text, settings, stored,

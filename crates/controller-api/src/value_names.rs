@@ -75,6 +75,11 @@ impl ValueNames {
         self.list_names(signal).find(|entry| entry.name.eq_ignore_ascii_case(name)).map(|entry| entry.value)
     }
 
+    /// Returns one of these that `other` lacks, although it names values of that signal.
+    pub fn find_conflict(&self, other: &Self) -> Option<&ValueName> {
+        self.0.iter().find(|entry| other.list_names(&entry.signal).next().is_some() && !other.0.contains(entry))
+    }
+
     /// Returns the name of `value` of `signal`, or else the number.
     pub fn format_value(&self, signal: &str, value: f32) -> String {
         self.find_name(signal, value).map_or_else(|| value.to_string(), String::from)

@@ -22,6 +22,7 @@ mod loop_time;
 mod module;
 mod module_interface;
 mod panics;
+mod parameter_edits;
 mod parameters;
 mod profile_builder;
 mod profile_limits;
@@ -50,10 +51,11 @@ pub use loop_time::{
 #[cfg(feature = "modules")]
 pub use module::ModuleCache;
 pub use module_interface::{ModuleHash, ModuleProbe};
+pub use parameter_edits::{ParameterEdits, edit_parameters, list_edits, partition_by_defaults};
 pub use parameters::{LoopProfile, ParameterError, ParameterSet, ParameterValues};
 pub use profile_builder::ProfileBuilder;
 pub use program::{Column, LoopProgram, Program, RecordedProgram, StoredParts, SwitchError};
-pub use program_artifact::{LoopSetup, PROGRAM_MAGIC, ProgramArtifact};
+pub use program_artifact::{LastChange, LoopSetup, PROGRAM_MAGIC, ProgramArtifact, ProgramHistory};
 pub use quorumloop_controller_api::*;
 pub use registry::{Registration, Registry, RegistryError};
 pub use ride_through::{HeldSetpoints, RideThrough, RideThroughError, RideThroughSettings};

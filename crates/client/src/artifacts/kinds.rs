@@ -20,7 +20,7 @@ pub(super) enum Kind {
     Schedule,
     Module,
     Library,
-    Program(ProgramArtifact),
+    Program(Box<ProgramArtifact>),
 }
 
 impl Kind {
@@ -30,7 +30,7 @@ impl Kind {
             _ if bytes.starts_with(MODULE_MAGIC) => Self::Module,
             _ if bytes.starts_with(LIBRARY_MAGIC) => Self::Library,
             _ if bytes.starts_with(PROGRAM_MAGIC) => {
-                Self::Program(ProgramArtifact::decode(bytes).context("the artifact is a malformed program")?)
+                Self::Program(ProgramArtifact::decode(bytes).context("the artifact is a malformed program")?.into())
             }
             _ => bail!("the artifact is of no known kind"),
         })
@@ -55,7 +55,10 @@ impl Kind {
 
 /// Returns what a key needs to switch a loop to `artifact`.
 pub(crate) fn get_program_permission(artifact: &ProgramArtifact) -> Permission {
-    if artifact.changes_controller() { Permission::Deploy } else { Permission::Set }
+    // The controller that a rollback would return to is also a choice of code.
+    let rollback_controller = artifact.find_last_change().map(|change| change.former_setup.controller);
+    let names_other_controller = rollback_controller.is_some_and(|it| it != artifact.setup.controller);
+    if artifact.changes_controller() || names_other_controller { Permission::Deploy } else { Permission::Set }
 }
 
 /// Lists the artifacts that must be kept with the artifact `bytes`. These have no dependencies of their own.

@@ -1,6 +1,6 @@
 //! Gives a replica each artifact that its loops' states name, and deletes those that it no longer needs.
 
-use super::{ArtifactStore, fetch_artifact, list_dependencies};
+use super::{ArtifactStore, fetch_artifact, fetch_programs, list_dependencies};
 use crate::ServiceContext;
 use anyhow::Result;
 use quorumloop_alarm::AlarmKind;
@@ -157,10 +157,48 @@ impl Maintenance {
         })
     }
 
+    /// Gets new programs in bundles, and saves them together. A request and a sync for each would delay a rejoin by seconds.
+    /// [`Self::obtain_artifact`] repeats and reports whatever fails here.
+    fn obtain_programs(&self, named: &Sources) {
+        let (mut missing, node) = (BTreeMap::<_, BTreeSet<_>>::new(), (self.context.read_node)());
+        let loops = node.get_shards().flat_map(|shard| shard.loops.clone());
+        let mut new_artifacts = named.iter().filter(|(hash, _)| !self.progress.contains_key(hash)).peekable();
+        if new_artifacts.peek().is_none() {
+            return;
+        }
+        let configured =
+            BTreeSet::from_iter(loops.map(|loop_id| node.cluster.program.get_profile(loop_id).program_hash));
+        for (&hash, peers) in
+            new_artifacts.filter(|&(&hash, _)| !configured.contains(&hash) && self.store.read_file(hash).is_err())
+        {
+            missing.entry(peers).or_default().insert(hash);
+        }
+        let (configuration, mut files) = ((self.context.read_configuration)(), Vec::new());
+        let mut has_controllers = BTreeMap::new();
+        for (peers, hashes) in missing.into_iter().filter(|(_, hashes)| hashes.len() > 1) {
+            for (hash, artifact) in fetch_programs(&configuration, &Vec::from_iter(peers.iter().copied()), &hashes) {
+                let has_controller = artifact.setup.controller.is_none_or(|hash| {
+                    *has_controllers
+                        .entry(hash)
+                        .or_insert_with(|| self.obtain_artifact(hash, peers, &mut Vec::new()).is_ok())
+                });
+                let bytes = artifact.encode();
+                if has_controller && self.store.compile_artifact(hash, &bytes).is_ok() {
+                    files.push((hash, bytes));
+                }
+            }
+        }
+        if !files.is_empty() {
+            tracing::info!("fetched {} programs from the peers", files.len());
+            _ = self.store.write_files(&Vec::from_iter(files.iter().map(|(hash, bytes)| (*hash, &bytes[..]))), None);
+        }
+    }
+
     fn update_artifacts(&mut self) {
         let started_at = Instant::now();
         let ((named, is_complete), now) = (self.list_named_artifacts(), Instant::now());
         self.progress.retain(|hash, _| named.contains_key(hash));
+        self.obtain_programs(&named);
         for (&hash, peers) in &named {
             let previous = self.progress.get(&hash);
             if previous.is_none_or(|progress| now >= progress.next_attempt_at) {

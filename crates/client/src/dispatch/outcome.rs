@@ -77,10 +77,20 @@ pub struct DispatchResult {
     /// The request is a trip, or has latching values.
     #[serde(skip)]
     pub is_trip: bool,
+    /// What else a switch of the program has meant for a loop of a fleet.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
 }
 
 impl From<Outcome> for DispatchResult {
     fn from(outcome: Outcome) -> Self {
-        Self { outcome, sequence: None, late_period_count: None, has_equal_command: false, is_trip: false }
+        Self {
+            outcome,
+            sequence: None,
+            late_period_count: None,
+            has_equal_command: false,
+            is_trip: false,
+            warnings: Vec::new(),
+        }
     }
 }

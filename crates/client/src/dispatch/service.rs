@@ -301,6 +301,9 @@ impl<'a> Intake<'a> {
             };
             program.check_parameters()?;
             self.context.check_controller_switch(former, &program)?;
+            if program.find_controller_hash() != former.find_controller_hash() {
+                self.node.cluster.program.check_value_names(&program)?;
+            }
             let state = self.find_saved_state(former, loop_id);
             ensure!(
                 state.map_or(Ok(true), |state| program.keeps_latching_values(former, loop_id, state))?,

@@ -476,6 +476,7 @@ impl Tracker {
             late_period_count,
             has_equal_command,
             is_trip: self.is_trip(),
+            warnings: Vec::new(),
         });
     }
 

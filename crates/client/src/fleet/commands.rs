@@ -9,6 +9,7 @@ use quorumloop_configuration::Configuration;
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::{LoopId, Period, SecretKey, Time};
 use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
 use std::time::Duration;
 
@@ -213,6 +214,17 @@ impl Display for FleetResults {
                 .map(|(site, cause)| [site.name.clone(), format!("{:?}", site.outcome).to_lowercase(), cause]);
             write_table(formatter, ["SITE", "OUTCOME", "CAUSE"], rows)?;
             writeln!(formatter)?;
+        }
+        let mut warned_sites = BTreeMap::<_, BTreeSet<_>>::new();
+        for site in &self.sites {
+            for text in site.loops.iter().flat_map(|it| &it.result.warnings) {
+                warned_sites.entry(text).or_default().insert(&*site.name);
+            }
+        }
+        for (text, names) in warned_sites {
+            format_group("warned", names.into_iter())
+                .iter()
+                .try_for_each(|sites| writeln!(formatter, "{sites}: {text}."))?;
         }
         let list_names =
             |outcome| self.sites.iter().filter(move |site| site.outcome == outcome).map(|site| &*site.name);

@@ -1,13 +1,13 @@
 //! What an operator asks of a loop's program, and the artifact that follows from it.
 
 use anyhow::{Context, Result, ensure};
-use quorumloop_controller::{ArtifactHash, LoopSetup, ParameterValues, ProgramArtifact, Retention};
-use quorumloop_wire::LoopId;
+use quorumloop_configuration::FileParameters;
+use quorumloop_controller::{
+    ArtifactHash, LoopSetup, ParameterEdits, ParameterValues, ProgramArtifact, Retention, edit_parameters, list_edits,
+};
+use quorumloop_wire::{LoopId, Time};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-
-/// New values by name. `None` is the controller's default.
-pub type ParameterEdits = BTreeMap<String, Option<f64>>;
 
 /// A change of a loop's controller or parameters. Each `retention` says what to keep if the controller converts no state.
 #[derive(Clone, Debug, PartialEq)]
@@ -32,21 +32,25 @@ pub enum ProgramChange {
     },
     /// Takes back what is left of each loop's switch to this program, and keeps later changes. It can be repeated.
     Undo(BTreeMap<LoopId, ProgramArtifact>),
-    /// Takes the values that the configuration has edited since the loop last followed a file. `apply` ends with it.
-    FollowFile,
+    /// Takes the values that the configuration has edited since the loop last followed a file. `apply` ends with it, and passes
+    /// the former file for the artifacts that lack its stated defaults.
+    FollowFile(Option<Arc<FileParameters>>),
 }
 
-fn edit_parameters(parameters: &ParameterValues, edits: &ParameterEdits) -> ParameterValues {
-    let kept =
-        parameters.iter().filter(|(name, _)| !edits.contains_key(*name)).map(|(name, &value)| (name.clone(), value));
-    // Equal sets must have equal hashes, so -0.0 becomes 0.0.
-    kept.chain(edits.iter().filter_map(|(name, &value)| Some((name.clone(), value? + 0.0)))).collect()
-}
-
-/// Returns the edits that turn `former` into `present`.
-pub(super) fn list_edits(former: &ParameterValues, present: &ParameterValues) -> ParameterEdits {
-    let names = former.keys().chain(present.keys()).filter(|&name| former.get(name) != present.get(name));
-    names.map(|name| (name.clone(), present.get(name).copied())).collect()
+/// What a change needs to know besides a loop's present program.
+#[derive(Clone, Copy)]
+pub(super) struct ChangeContext<'a> {
+    pub loop_id: LoopId,
+    /// The loop's values in the configuration. Only [`ProgramChange::FollowFile`] reads them, since they may be unsigned otherwise.
+    pub stated: &'a ParameterValues,
+    /// Of the configured controller.
+    pub defaults: &'a ParameterValues,
+    /// Those that the file which the loop has followed states, if that is known.
+    pub stated_defaults: Option<&'a ParameterValues>,
+    /// Of a deployed file.
+    pub file_hash: Option<ArtifactHash>,
+    /// See [`LastChange::issued_at`](quorumloop_controller::LastChange::issued_at).
+    pub issued_at: Time,
 }
 
 /// Returns the successor of `present` without the controller and the values that `switch` has given it, unless it has another controller.
@@ -81,57 +85,44 @@ impl ProgramChange {
         Ok(())
     }
 
-    /// Returns the successor of `present`, or `None` if that already is what this change asks for. `configured` has the loop's values
-    /// in the configuration that are no defaults, and `stated_defaults` the others that the file states. `file_hash` is that of a deployed file.
+    /// Returns the successor of `present`, or `None` if that already is what this change asks for.
     pub(super) fn create_artifact(
         &self,
-        (loop_id, present): (LoopId, &ProgramArtifact),
-        [configured, stated_defaults]: [&ParameterValues; 2],
-        file_hash: Option<ArtifactHash>,
+        present: &ProgramArtifact,
+        context: ChangeContext,
     ) -> Result<Option<ProgramArtifact>> {
+        let ChangeContext { loop_id, stated, defaults, stated_defaults, file_hash, issued_at } = context;
+        let stored = present;
+        let present = &stated_defaults.map_or_else(|| stored.clone(), |values| stored.with_stated_defaults(values));
         let edit_setup = |controller, edits: &ParameterEdits| LoopSetup {
             controller,
             parameters: edit_parameters(&present.setup.parameters, edits),
         };
-        // A deployed controller can have other defaults, so it gets each value that the file states.
-        let find_stated_default = |name: &String| Some((name.clone(), Some(*stated_defaults.get(name)?)));
         let mut artifact = match self {
             Self::Set(edits) => present.create_successor(edit_setup(present.setup.controller, edits), None),
             Self::Deploy { parameters, retention, .. } => {
-                let is_default = |name: &&String| {
-                    present.setup.controller.is_none() && !present.setup.parameters.contains_key(*name)
-                };
-                let edits =
-                    stated_defaults.keys().filter(is_default).filter_map(find_stated_default).chain(parameters.clone());
-                present.create_successor(edit_setup(file_hash, &edits.collect()), *retention)
+                present.create_successor(edit_setup(file_hash, parameters), *retention)
             }
             Self::Rollback { is_to_file, retention } => {
+                let last_change = present.find_last_change();
                 let setup = match is_to_file {
                     true => LoopSetup { controller: None, parameters: present.file_parameters.clone() },
-                    false => present.previous.clone().context("the loop has had no change to roll back")?,
+                    false => last_change.clone().context("the loop has had no change to roll back")?.former_setup,
                 };
                 // The operator has declared that both controllers mean the same by the state.
-                let is_undone =
-                    present.previous.as_ref().is_some_and(|previous| previous.controller == setup.controller);
-                let declared = present.retention.filter(|&retention| is_undone && retention == Retention::Everything);
+                let undone_change = last_change.filter(|change| change.former_setup.controller == setup.controller);
+                let declared =
+                    undone_change.and_then(|change| change.retention).filter(|&it| it == Retention::Everything);
                 present.create_successor(setup, retention.or(declared).or(Some(Retention::Commands)))
             }
             Self::Undo(switches) => match switches.get(&loop_id).and_then(|switch| undo_switch(present, switch)) {
                 Some(artifact) => artifact,
                 None => return Ok(None),
             },
-            Self::FollowFile => {
-                let mut edits = list_edits(&present.file_parameters, configured);
-                let stated =
-                    edits.keys().filter(|_| present.setup.controller.is_some()).filter_map(find_stated_default);
-                edits.extend(Vec::from_iter(stated));
-                let setup = edit_setup(present.setup.controller, &edits);
-                ProgramArtifact { file_parameters: configured.clone(), ..present.create_successor(setup, None) }
-            }
+            Self::FollowFile(_) => return Ok(stored.follow_file((stated, defaults), stated_defaults, issued_at)),
         };
         artifact.retention = artifact.retention.filter(|_| artifact.changes_controller());
-        let is_changed = (&artifact.setup, &artifact.file_parameters) != (&present.setup, &present.file_parameters);
-        Ok(is_changed.then_some(artifact))
+        Ok((artifact.setup != present.setup).then(|| artifact.record_change(present, issued_at)))
     }
 }
 
@@ -143,18 +134,35 @@ mod tests {
         pairs.iter().map(|&(name, value)| (name.into(), value)).collect()
     }
 
+    const FOLLOW_FILE: ProgramChange = ProgramChange::FollowFile(None);
+    const ROLLBACK: ProgramChange = ProgramChange::Rollback { is_to_file: false, retention: None };
+
+    fn create_set(name: &str, value: f64) -> ProgramChange {
+        ProgramChange::Set([(name.into(), Some(value))].into())
+    }
+
+    /// The controller's default of `limit` is `default_limit`. The replicas run a file that has `stated`.
+    fn apply_with_default(
+        change: &ProgramChange,
+        present: &ProgramArtifact,
+        stated: &[(&str, f64)],
+        default_limit: f64,
+    ) -> Result<Option<ProgramArtifact>> {
+        let (stated, defaults) = (&create_values(stated), &create_values(&[("limit", default_limit)]));
+        let stated_defaults = quorumloop_controller::partition_by_defaults(stated, defaults).1;
+        let stated_defaults = (*change != FOLLOW_FILE).then_some(&stated_defaults);
+        let file_hash = Some(ArtifactHash([7; 32]));
+        let context = ChangeContext { loop_id: 0, stated, defaults, stated_defaults, file_hash, issued_at: 1 };
+        let artifact = change.create_artifact(present, context)?;
+        Ok(artifact.inspect(|it| assert_eq!(ProgramArtifact::decode(&it.encode()).as_ref(), Some(it))))
+    }
+
     fn apply_change(
         change: &ProgramChange,
         present: &ProgramArtifact,
-        configured: &[(&str, f64)],
+        stated: &[(&str, f64)],
     ) -> Option<ProgramArtifact> {
-        change
-            .create_artifact(
-                (0, present),
-                [&create_values(configured), &ParameterValues::new()],
-                Some(ArtifactHash([7; 32])),
-            )
-            .unwrap()
+        apply_with_default(change, present, stated, 9.0).unwrap()
     }
 
     #[test]
@@ -162,27 +170,51 @@ mod tests {
         let file = [("gain", 1.0), ("limit", 2.0), ("rating", 3.0)];
         let set = ProgramChange::Set([("gain".into(), Some(5.0)), ("limit".into(), Some(6.0))].into());
         let tuned = apply_change(&set, &ProgramArtifact::from_file(create_values(&file)), &file).unwrap();
-        assert_eq!([&set, &ProgramChange::FollowFile].map(|change| apply_change(change, &tuned, &file)), [None, None]);
+        assert_eq!([&set, &FOLLOW_FILE].map(|change| apply_change(change, &tuned, &file)), [None, None]);
         let edited_file = [("gain", 1.0), ("limit", 4.0)];
-        let followed = apply_change(&ProgramChange::FollowFile, &tuned, &edited_file).unwrap();
+        let followed = apply_change(&FOLLOW_FILE, &tuned, &edited_file).unwrap();
         assert_eq!(followed.setup.parameters, create_values(&[("gain", 5.0), ("limit", 4.0)]));
-        assert_eq!(apply_change(&ProgramChange::FollowFile, &followed, &edited_file), None);
+        assert_eq!(apply_change(&FOLLOW_FILE, &followed, &edited_file), None);
         let rollback = ProgramChange::Rollback { is_to_file: true, retention: None };
         assert_eq!(apply_change(&rollback, &followed, &[]).unwrap().setup.parameters, create_values(&edited_file));
     }
 
     #[test]
+    fn stating_a_default_is_an_edit_and_another_default_is_none() {
+        let (set, file) = (create_set("limit", 4.0), [("limit", 9.0)]);
+        let tuned = apply_change(&set, &ProgramArtifact::default(), &[]).unwrap();
+        let followed = apply_change(&FOLLOW_FILE, &tuned, &file).unwrap();
+        assert_eq!(followed.setup.parameters, create_values(&file));
+        for present in [followed, ProgramArtifact::default()] {
+            let tuned = apply_change(&set, &present, &file).unwrap();
+            for default_limit in [9.0, 20.0] {
+                assert_eq!(apply_with_default(&FOLLOW_FILE, &tuned, &file, default_limit).unwrap(), None);
+            }
+            assert_eq!(apply_change(&FOLLOW_FILE, &tuned, &[]).unwrap().setup, LoopSetup::default());
+        }
+    }
+
+    #[test]
+    fn a_set_without_a_history_survives_unedited_files() {
+        let (file, setup) =
+            ([("limit", 9.0)], LoopSetup { controller: None, parameters: create_values(&[("limit", 4.0)]) });
+        let tuned = ProgramArtifact::default().create_successor(setup.clone(), None);
+        let followed = apply_change(&FOLLOW_FILE, &tuned, &file).unwrap();
+        assert_eq!(followed.setup, setup);
+        assert_eq!(apply_with_default(&FOLLOW_FILE, &followed, &file, 20.0).unwrap(), None);
+        assert_eq!(apply_change(&ROLLBACK, &followed, &file).unwrap().setup.parameters, create_values(&file));
+    }
+
+    #[test]
     fn a_deployed_controller_gets_the_defaults_that_the_file_states() {
-        let (file, stated_defaults) = (create_values(&[("gain", 2.0)]), create_values(&[("limit", 9.0)]));
+        let (file, edited_file) = ([("gain", 2.0), ("limit", 9.0)], [("gain", 1.0), ("limit", 9.0)]);
         let deploy = ProgramChange::Deploy { file: [].into(), parameters: ParameterEdits::new(), retention: None };
-        let present = ProgramArtifact::from_file(file.clone());
-        let deployed = deploy.create_artifact((0, &present), [&file, &stated_defaults], Some(ArtifactHash([7; 32])));
-        let deployed = deployed.unwrap().unwrap();
-        assert_eq!(deployed.setup.parameters, create_values(&[("gain", 2.0), ("limit", 9.0)]));
-        let edited_file = create_values(&[("gain", 1.0), ("limit", 9.0)]);
-        let followed =
-            ProgramChange::FollowFile.create_artifact((0, &deployed), [&ParameterValues::new(), &edited_file], None);
-        assert_eq!(followed.unwrap().unwrap().setup.parameters, edited_file);
+        let deployed = apply_change(&deploy, &ProgramArtifact::from_file(create_values(&file[..1])), &file).unwrap();
+        assert_eq!(deployed.setup.parameters, create_values(&file));
+        assert_eq!(
+            apply_change(&FOLLOW_FILE, &deployed, &edited_file).unwrap().setup.parameters,
+            create_values(&edited_file)
+        );
     }
 
     #[test]
@@ -204,9 +236,7 @@ mod tests {
     #[test]
     fn a_rollback_keeps_an_unconverted_state_only_if_the_deployment_has_kept_it() {
         let rollback = ProgramChange::Rollback { is_to_file: false, retention: None };
-        assert!(
-            rollback.create_artifact((0, &ProgramArtifact::default()), [&ParameterValues::new(); 2], None).is_err()
-        );
+        assert!(apply_with_default(&rollback, &ProgramArtifact::default(), &[], 9.0).is_err());
         for (retention, expected) in [(None, Retention::Commands), (Some(Retention::Everything), Retention::Everything)]
         {
             let deploy = ProgramChange::Deploy { file: [].into(), parameters: ParameterEdits::new(), retention };

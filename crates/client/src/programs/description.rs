@@ -1,7 +1,9 @@
 //! Says which program a loop runs, and what a switch changes.
 
-use super::change::{ParameterEdits, list_edits};
-use quorumloop_controller::{ArtifactHash, LoopSetup, ParameterValues, Program, ProgramArtifact, Retention};
+use quorumloop_controller::{
+    ArtifactHash, LoopSetup, ParameterEdits, ParameterValues, Program, ProgramArtifact, Retention, list_edits,
+    partition_by_defaults,
+};
 use quorumloop_wire::LoopId;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -40,7 +42,8 @@ impl ProgramReport {
             version: description.version,
             file_hash,
             changed_parameters: values.into_iter().filter(is_changed).collect(),
-            is_file_pending: artifact.file_parameters != configured_artifact.file_parameters,
+            is_file_pending: partition_by_defaults(&artifact.file_parameters, &configured.list_defaults()).0
+                != configured_artifact.file_parameters,
         };
         (file_hash.is_some() || !report.changed_parameters.is_empty()).then_some(report)
     }

@@ -1,16 +1,18 @@
 //! Plans a change for each loop, uploads its artifacts, and sends the commands.
 
-use super::ProgramChange;
+use super::change::{ChangeContext, ProgramChange};
+use super::rollback_checks::check_last_changes;
 use super::warnings::{list_warnings, read_descriptions};
 use crate::artifacts::{
     ARTIFACT_SIZE_MAX, BUNDLE_COUNT_MAX, encode_bundle, fetch_artifact, fetch_programs, upload_to_shards,
 };
 use crate::dispatch::{DispatchReport, DispatchResult, LoopStates, Outcome, Request, dispatch_delayed_commands};
 use anyhow::{Context, Result, ensure};
-use quorumloop_configuration::Configuration;
+use quorumloop_configuration::{Configuration, FileParameters};
 use quorumloop_controller::commands::ProgramOrigin;
 use quorumloop_controller::{ArtifactHash, LIBRARY_MAGIC, MODULE_MAGIC, ProgramArtifact};
 use quorumloop_engine::Shard;
+use quorumloop_node::read_system_clock;
 use quorumloop_wire::{LoopId, NodeId, QUORUM_SIZE, SecretKey, Time, WEAK_QUORUM_SIZE};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -36,17 +38,28 @@ enum LoopPlan {
     Failed(Outcome),
 }
 
+impl ChangeReport {
+    /// Returns the results of `loops`, each with its warnings.
+    pub fn into_results(mut self, loops: &[LoopId]) -> DispatchReport {
+        let mut results = BTreeMap::from_iter(loops.iter().copied().zip(&mut self.dispatch.results));
+        for (loop_id, text) in self.warnings {
+            results.entry(loop_id).and_modify(|result| result.warnings.push(text));
+        }
+        self.dispatch
+    }
+}
+
 /// The first step of [`change_programs`], which has sent nothing.
 pub struct SwitchPlan<'a> {
-    configuration: &'a Configuration,
+    pub(super) configuration: &'a Configuration,
     file: Option<Arc<[u8]>>,
     loops: Vec<(LoopId, LoopPlan)>,
     /// Of the program of each loop that could be read.
     present_hashes: BTreeMap<LoopId, ArtifactHash>,
+    /// The same programs.
+    pub(super) present_programs: BTreeMap<LoopId, (ProgramOrigin, ProgramArtifact)>,
     /// An operator has asked for it, so even an unchanged loop must refuse an earlier request that still waits for its site.
     withdraws_retries: bool,
-    /// The loops that an offline change leaves with the parameters of this program.
-    kept_programs: BTreeMap<LoopId, ProgramArtifact>,
 }
 
 /// Switches `loops` in one period, unless the replicas of one are slow. After an error, no command has been sent. `note_delay` is
@@ -111,6 +124,18 @@ fn list_parameter_names(
     Some(description.parameter_names)
 }
 
+/// Returns the file whose values the loops of `replicas` have followed. The workstation's can be outdated, or have unsigned edits.
+fn find_followed_file(
+    configuration: &Configuration,
+    replicas: &[NodeId],
+    change: &ProgramChange,
+) -> Option<Arc<FileParameters>> {
+    if let ProgramChange::FollowFile(former_file) = change {
+        return former_file.clone();
+    }
+    configuration.fetch_running_parameters(replicas).ok().map(Arc::new)
+}
+
 fn check_change(change: &ProgramChange) -> Result<()> {
     if let ProgramChange::Deploy { file, .. } = change {
         ensure!(
@@ -137,9 +162,11 @@ impl<'a> SwitchPlan<'a> {
         let present_hashes = loops.iter().filter_map(|&id| Some((id, states.find_state(id).ok()?.0.program.hash)));
         let present_hashes = BTreeMap::from_iter(present_hashes);
         let mut fetched = prefetch_programs(configuration, &present_hashes);
-        let needs_file = matches!(change, ProgramChange::Deploy { .. } | ProgramChange::FollowFile);
-        let stated_values = if needs_file { configuration.list_stated_parameters()? } else { BTreeMap::new() };
-        let (mut kept_programs, mut parameter_names) = (BTreeMap::new(), BTreeMap::new());
+        let (defaults, issued_at) = (&program.list_defaults(), read_system_clock().now);
+        let is_following = matches!(change, ProgramChange::FollowFile(_));
+        let stated_values = if is_following { configuration.list_stated_parameters()? } else { BTreeMap::new() };
+        let (mut present_programs, mut parameter_names) = (BTreeMap::new(), BTreeMap::new());
+        let mut followed_files = BTreeMap::new();
         let plan_loop = |&loop_id: &LoopId| {
             let commands = match states.find_state(loop_id) {
                 Ok((commands, _)) => commands,
@@ -159,18 +186,24 @@ impl<'a> SwitchPlan<'a> {
             let (period, is_saved) =
                 (commands.change_period, states.count_saved_programs(loop_id, hash) >= QUORUM_SIZE);
             let create_artifact = |present: &ProgramArtifact| {
-                let kept_origins = [ProgramOrigin::Parameters, ProgramOrigin::Controller(program.get_fingerprint())];
-                kept_programs
-                    .extend(kept_origins.contains(&commands.program.origin).then(|| (loop_id, present.clone())));
+                present_programs.insert(loop_id, (commands.program.origin, present.clone()));
                 change.check_removed_names(present, || {
                     let list_names = || list_parameter_names(configuration, replicas, present);
                     parameter_names.entry(present.setup.controller).or_insert_with(list_names).clone()
                 })?;
-                let mut stated_defaults = stated_values.get(&loop_id).cloned().unwrap_or_default();
-                stated_defaults.retain(|name, value| {
-                    program.get_parameters().iter().any(|it| (&it.name, it.default) == (name, *value))
-                });
-                change.create_artifact((loop_id, present), [&configured.file_parameters, &stated_defaults], file_hash)
+                let followed_file = match present.has_stated_defaults() {
+                    true => &None,
+                    false => followed_files
+                        .entry(replicas)
+                        .or_insert_with(|| find_followed_file(configuration, replicas, change)),
+                };
+                let stated_defaults = followed_file.as_ref().map(|file| file.list_stated_defaults(loop_id));
+                let (stated, stated_defaults) =
+                    (&stated_values.get(&loop_id).cloned().unwrap_or_default(), stated_defaults.as_ref());
+                change.create_artifact(
+                    present,
+                    ChangeContext { loop_id, stated, defaults, stated_defaults, file_hash, issued_at },
+                )
             };
             let plan = match present.and_then(create_artifact) {
                 Ok(Some(artifact)) => LoopPlan::Switch { previous_hash: hash, artifact: artifact.into() },
@@ -180,47 +213,34 @@ impl<'a> SwitchPlan<'a> {
             };
             (loop_id, plan)
         };
-        let (loops, withdraws_retries) =
-            (loops.iter().map(plan_loop).collect(), !matches!(change, ProgramChange::FollowFile));
-        Ok(Self { configuration, file, loops, present_hashes, withdraws_retries, kept_programs })
-    }
-
-    /// Fails unless the configured controller and period, which the replicas do not run yet, take the parameters that each loop keeps
-    /// through their restart, and those that this plan then gives it. It runs that controller's code.
-    pub fn check_kept_parameters(&self) -> Result<()> {
-        let switches = self.list_switches().filter(|(loop_id, _)| self.kept_programs.contains_key(loop_id));
-        let mut checked_hashes = BTreeSet::new();
-        for (loop_id, artifact) in
-            self.kept_programs.iter().map(|(&loop_id, artifact)| (loop_id, artifact)).chain(switches)
-        {
-            let artifact = ProgramArtifact::from_file(artifact.setup.parameters.clone());
-            if checked_hashes.insert(artifact.compute_hash()) {
-                self.configuration.cluster.program.add_program(&artifact).with_context(|| {
-                    let name = self.configuration.get_loop_name(loop_id);
-                    format!(
-                        "{name} keeps the parameters of a `set`, so first change those, or run `rollback --to-file`"
-                    )
-                })?;
-            }
+        let loops = loops.iter().map(plan_loop).collect();
+        if matches!(change, ProgramChange::Rollback { is_to_file: false, .. }) {
+            check_last_changes(configuration, present_programs.iter().map(|(&loop_id, (_, it))| (loop_id, it)))?;
         }
-        Ok(())
+        Ok(Self { configuration, file, loops, present_hashes, present_programs, withdraws_retries: !is_following })
     }
 
     /// Gives the configured controller to each loop in which the same one is deployed, so that a later change of the file converts
     /// its state. The replicas must be running this configuration.
     pub fn adopt_deployed_controllers(&mut self) {
+        let origin = ProgramOrigin::Controller(self.configuration.cluster.program.get_fingerprint());
         for (loop_id, plan) in &mut self.loops {
-            let Some(present) = self.kept_programs.get(loop_id).filter(|it| it.setup.controller.is_some()) else {
-                continue;
-            };
-            let mut artifact = match plan {
-                LoopPlan::Switch { artifact, .. } => ProgramArtifact::clone(artifact),
-                LoopPlan::Unchanged(_) => present.create_successor(present.setup.clone(), None),
+            let Some((_, present)) = self.present_programs.get(loop_id).filter(|it| it.0 == origin) else { continue };
+            let artifact = match plan {
+                LoopPlan::Switch { artifact, .. } => artifact.with_adopted_controller(),
+                LoopPlan::Unchanged(_) => ProgramArtifact {
+                    previous: Some(present.setup.clone()),
+                    retention: None,
+                    ..present.with_adopted_controller()
+                },
                 LoopPlan::Failed(_) => continue,
             };
-            artifact.setup.controller = None;
             *plan = LoopPlan::Switch { previous_hash: present.compute_hash(), artifact: artifact.into() };
         }
+    }
+
+    pub(super) fn list_loops(&self) -> impl Iterator<Item = LoopId> {
+        self.loops.iter().map(|&(loop_id, _)| loop_id)
     }
 
     /// Lists each loop that the plan switches, with its new program.

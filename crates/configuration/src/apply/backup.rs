@@ -331,16 +331,6 @@ impl Backup {
         Ok(Self { artifacts: artifacts.collect::<Result<_>>()?, ..backup })
     }
 
-    /// Puts the artifacts beside the configuration file in `directory`, where a replica finds those that it lacks.
-    pub(super) fn install_artifacts(&self, directory: &Path) -> Result<()> {
-        let directory = &directory.join(ARTIFACT_DIRECTORY_NAME);
-        let write_file = |(hash, bytes): (&ArtifactHash, &Vec<u8>)| {
-            create_directory_durably(directory)
-                .and_then(|()| write_atomically(&directory.join(hash.to_string()), bytes))
-        };
-        self.artifacts.iter().try_for_each(write_file).with_context(|| format!("cannot write {}", directory.display()))
-    }
-
     pub(super) fn find_certificate(&self, loop_id: LoopId) -> Option<Certificate<'_>> {
         Certificate::parse(&self.certificates.get(&loop_id)?.0).ok()
     }

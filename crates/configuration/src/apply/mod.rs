@@ -15,6 +15,7 @@ mod messages;
 mod options;
 mod replica_list;
 mod restore;
+mod restored_programs;
 mod running;
 mod summary;
 mod survey;
@@ -24,7 +25,7 @@ pub use backup::{ARTIFACT_DIRECTORY_NAME, Backup, BackupSummary, create_backup, 
 pub use catch_up::{fetch_later_file, fetch_lost_file};
 pub use member_changes::{FaultLister, MemberFault, MemberFaults};
 pub use messages::{ChangeAction, ConfigurationStore, HandoverRequest, Transition, hash_file};
-pub use options::{ApplyOptions, ParameterCheck};
+pub use options::{ApplyOptions, ParameterChange, ParameterCheck};
 pub use running::{
     ConfigurationSource, RunningPart, add_running_handler, fetch_confirmed_answer, fetch_running_text,
     read_running_parts,
@@ -40,22 +41,23 @@ use crate::file_edits::replace_text;
 use crate::keys::{OPERATOR_NAME, get_key_path, read_key_file};
 use crate::management::CLIENT_THREAD_COUNT;
 use crate::parallel::map_in_parallel;
-use crate::{Configuration, NodeConfiguration, NodeKind};
+use crate::{Configuration, FileParameters, NodeConfiguration, NodeKind};
 use activation::Activation;
 use anyhow::{Context, Result, bail, ensure};
 use distribution::{distribute_file, report_distribution, sort_views, upload_file};
 use member_changes::MemberChanges;
 use messages::{DATA_DIRECTORY_REMEDY, Order};
-use quorumloop_controller::{Registry, Retention};
+use quorumloop_controller::{ArtifactHash, Registry, Retention};
 use quorumloop_node::describe_conversion_failure;
 use quorumloop_wire::{Certificate, SecretKey, WEAK_QUORUM_SIZE};
+use restored_programs::RestoredPrograms;
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::Path;
 use survey::{NodeView, Survey, fetch_certificates};
 
-#[derive(Debug, Serialize)]
+#[derive(Serialize)]
 pub struct ApplyOutcome {
     pub generation: u32,
     pub is_dry_run: bool,
@@ -63,6 +65,14 @@ pub struct ApplyOutcome {
     pub is_complete: bool,
     /// The running nodes that take the change only through a restart.
     pub restarting_nodes: Vec<String>,
+    /// The last one that this call has signed. The file may have been edited since.
+    #[serde(skip)]
+    pub configuration: Configuration,
+    #[serde(skip)]
+    pub parameter_change: ParameterChange,
+    /// The programs that the restored states name, and their controllers.
+    #[serde(skip)]
+    pub restored_artifacts: BTreeMap<ArtifactHash, Vec<u8>>,
 }
 
 /// Refuses to give the loops of one site, and so their commands, to a sensor or actuator node of another.
@@ -224,7 +234,6 @@ fn find_former_table(replica_texts: &[String], options: &ApplyOptions) -> Option
 /// What [`apply_revision`] has done.
 struct Revision {
     outcome: ApplyOutcome,
-    configuration: Configuration,
     operator_key: SecretKey,
     /// Members are still to be replaced, or the tables of replaced ones to be deleted.
     has_further_steps: bool,
@@ -261,7 +270,8 @@ fn replace_members(
     registry: &Registry,
     output: &mut dyn Write,
 ) -> Result<bool> {
-    let Revision { outcome, configuration, operator_key, .. } = revision;
+    let Revision { outcome, operator_key, .. } = revision;
+    let configuration = &outcome.configuration;
     let survey = Survey::new(
         &configuration.nodes,
         &configuration.cluster.id,
@@ -277,14 +287,14 @@ fn replace_members(
     )?;
     let result = changes.take_steps(output);
     let Configuration { path, text, plan, .. } = &changes.configuration;
-    outcome.generation = plan.generation;
+    (outcome.generation, outcome.configuration) = (plan.generation, changes.configuration.clone());
     if !result? {
         return Ok(false);
     }
     let Some(new_text) = leaving::remove_tables(text, plan)? else { return Ok(true) };
     let options = ApplyOptions { key_path: options.key_path.clone(), ..ApplyOptions::default() };
     let last_outcome = apply_revision(path, [text, &new_text], &options, registry, output)?.outcome;
-    outcome.generation = last_outcome.generation;
+    (outcome.generation, outcome.configuration) = (last_outcome.generation, last_outcome.configuration);
     Ok(last_outcome.is_complete)
 }
 
@@ -362,8 +372,15 @@ fn apply_revision(
         planner.check_replacements(&plan)?;
     }
     let (program, retention) = (&registration.program, options.revision.retention);
-    let mut notes = match &backup {
-        Some(backup) => restore::insert_backup(&mut plan, backup, &table.cluster_id, program, retention)?,
+    let mut restored_artifacts = BTreeMap::new();
+    let mut notes = match backup.as_ref().zip(options.backup_directory.as_deref()) {
+        Some((backup, directory)) => {
+            let programs =
+                &mut RestoredPrograms::new((backup, directory), (table, &plan), program, retention, registry)?;
+            let notes = restore::insert_backup(&mut plan, backup, &table.cluster_id, program, (retention, programs))?;
+            restored_artifacts = std::mem::take(&mut programs.artifacts);
+            notes
+        }
         None => restore::convert_start_states(&mut plan, base, program, retention).map(|()| Vec::new())?,
     };
     if running_base.is_some() {
@@ -436,9 +453,19 @@ fn apply_revision(
             directory.display()
         );
     }
+    let followed_table = find_former_table(if running.is_some() { running_texts } else { stored_texts }, options);
+    let load_parameters = |table: RootTable| {
+        let plan = table.parse_applied_plan().unwrap_or_else(|_| base.clone());
+        FileParameters::load_former((&table, &plan), path, program, registry).into()
+    };
+    let parameter_change = &ParameterChange {
+        former_file: followed_table.filter(|_| backup.is_none()).map(load_parameters),
+        has_conversion: has_conversion(&base.descriptors[0].get_layout()),
+        retention,
+    };
     if let Some(check_parameters) = options.check_parameters.filter(|_| backup.is_none()) {
         let loops = Vec::from_iter(configuration.get_loops().filter(|&loop_id| loop_id < base.next_ids.r#loop));
-        check_parameters(configuration, operator_key, &loops, has_conversion(&base.descriptors[0].get_layout()))?;
+        check_parameters(configuration, operator_key, &loops, parameter_change)?;
     }
     // The nodes that a deferred generation has removed are only in the running file, and those that it has added in the stored one.
     let former_tables = [running_texts, stored_texts].map(|texts| find_former_table(texts, options));
@@ -466,8 +493,10 @@ fn apply_revision(
             is_dry_run: options.is_dry_run,
             is_complete,
             restarting_nodes: activation.list_restarts().map(|(view, _)| view.node.name.clone()).collect(),
+            configuration: configuration.clone(),
+            parameter_change: parameter_change.clone(),
+            restored_artifacts: restored_artifacts.clone(),
         },
-        configuration: configuration.clone(),
         operator_key: operator_key.clone(),
         has_further_steps,
     };
@@ -501,7 +530,7 @@ fn apply_revision(
         bail!("the change restarts {names}: pass --allow-restart");
     }
 
-    backup.iter().try_for_each(|backup| backup.install_artifacts(&configuration.get_directory()))?;
+    restored_programs::install_artifacts(&restored_artifacts, &configuration.get_directory())?;
     // The file is first, so that a run after a crash sends the same generation.
     replace_text(path, stored_text, &new_text)?;
     let (file, mut failures) = (&configuration.create_applied_file()?, Vec::new());

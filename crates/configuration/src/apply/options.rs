@@ -1,14 +1,26 @@
 //! What the operator tells `apply` besides the file, and the checks that other crates add.
 
 use super::member_changes::FaultLister;
-use crate::Configuration;
 use crate::configuration::revision::RevisionOptions;
+use crate::{Configuration, FileParameters};
 use anyhow::Result;
+use quorumloop_controller::Retention;
 use quorumloop_wire::{LoopId, SecretKey};
 use std::path::PathBuf;
+use std::sync::Arc;
 
-/// It gets the new configuration, the loops that have run before, and whether the controller or the period changes.
-pub type ParameterCheck = fn(&Configuration, &SecretKey, &[LoopId], bool) -> Result<()>;
+/// It gets the new configuration, and the loops that have run before.
+pub type ParameterCheck = fn(&Configuration, &SecretKey, &[LoopId], &ParameterChange) -> Result<()>;
+
+/// What decides which parameters a change leaves to the loops.
+#[derive(Clone, Debug, Default)]
+pub struct ParameterChange {
+    /// The file that the replicas have run so far, if it is known.
+    pub former_file: Option<Arc<FileParameters>>,
+    /// The controller or the period changes.
+    pub has_conversion: bool,
+    pub retention: Option<Retention>,
+}
 
 #[derive(Clone, Debug, Default)]
 pub struct ApplyOptions {

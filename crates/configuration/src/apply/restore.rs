@@ -4,13 +4,14 @@
 //! command invalid, so neither a surviving disk nor a faulty replica can bring back a state without that trip.
 
 use super::backup::Backup;
+use super::restored_programs::RestoredPrograms;
 use super::survey::Survey;
 use crate::configuration::list_examples;
 use crate::configuration::plan::Plan;
 use crate::configuration::start_state::StartState;
 use crate::configuration::stored::AppliedFile;
 use anyhow::{Context, Result, ensure};
-use quorumloop_controller::commands::CommandState;
+use quorumloop_controller::commands::{CommandState, ProgramReference};
 use quorumloop_controller::{ConversionError, LoopTime, Program, Retention};
 use quorumloop_engine::{Layout, Predecessor, Sites};
 use quorumloop_node::draw_random_bytes;
@@ -122,7 +123,7 @@ pub fn insert_backup(
     backup: &Backup,
     cluster_id: &ClusterId,
     program: &Program,
-    retention: Option<Retention>,
+    (retention, programs): (Option<Retention>, &mut RestoredPrograms),
 ) -> Result<Vec<String>> {
     ensure!(backup.cluster_id == *cluster_id, "the backup is of a deployment with another cluster_id");
     let (restore_id, period_ns) = (draw_nonzero_number()?, plan.get_program().period_ns);
@@ -136,20 +137,23 @@ pub fn insert_backup(
     for descriptor in &mut plan.descriptors {
         for (loop_id, bound_name) in descriptor.sites.get_names() {
             let (name, mut state) = (sites.find_name(loop_id).unwrap_or(bound_name), vec![0; program.get_state_size()]);
-            match backup.find_certificate(loop_id).filter(|_| is_same_loop(backup, sites, loop_id)) {
+            let reference = match backup.find_certificate(loop_id).filter(|_| is_same_loop(backup, sites, loop_id)) {
                 Some(certificate) => {
                     let former_name = backup.loop_names.find_name(loop_id).filter(|&former| former != name);
                     renames.extend(former_name.map(|former| format!("{former} to {name}")));
                     state = convert_state(program, period_ns, predecessor, loop_id, certificate.state).with_context(
                         || format!("cannot restore {name}: {}", describe_conversion_remedy(&backup.layout)),
-                    )?
+                    )?;
+                    let result = programs.restore_program(loop_id, certificate.state, &mut state);
+                    result.with_context(|| format!("cannot restore {name}"))?
                 }
                 None => {
                     program.write_initial_state(loop_id, &mut state);
                     new_names.extend(sites.find_name(loop_id).map(|name| name.to_string()));
+                    ProgramReference::default()
                 }
-            }
-            let CommandState { trip_count, last_sequence, program: reference, .. } = program.get_command_state(&state);
+            };
+            let CommandState { trip_count, last_sequence, .. } = program.get_command_state(&state);
             let commands = CommandState {
                 is_tripped: true,
                 has_had_command: true,
@@ -169,6 +173,7 @@ pub fn insert_backup(
     let line = "give every loop the backup's state and an operator's trip, which removes its commands and its schedule";
     let lists = [
         ("give the states of renamed loops to their new names", renames),
+        ("give the loops the file's edited parameters", Vec::from_iter(programs.edited_names.clone())),
         ("give the controller's initial state to loops that the backup lacks", new_names),
     ];
     let lists = lists.into_iter().filter(|(_, names)| !names.is_empty());

@@ -5,12 +5,12 @@ use super::replica_list::ReplicaList;
 use super::survey::{download_text, send_node_request};
 use crate::configuration::read_text;
 use crate::management::{Handlers, Request};
-use crate::{Configuration, NodeConfiguration, RunningController};
+use crate::{Configuration, FileParameters, NodeConfiguration, RunningController};
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
 use quorumloop_controller::Registry;
 use quorumloop_engine::hash_state;
-use quorumloop_wire::{ClusterId, LoopId, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{ClusterId, LoopId, NodeId, WEAK_QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +31,16 @@ impl Request for RunningRequest {
     type Response = (u64, RunningController);
 }
 
+/// Asks for the defaults of the configured controller, which a fleet's workstation does not load.
+#[derive(Serialize, Deserialize)]
+struct DefaultsRequest;
+
+impl Request for DefaultsRequest {
+    const NAME: &'static str = "parameter_defaults";
+    /// Each has the bits of an `f64`, so that it compares equal to the same number in a file.
+    type Response = BTreeMap<String, u64>;
+}
+
 /// The members of a shard, as the operator's file lists them.
 type ReplicaGroup = Vec<NodeConfiguration>;
 
@@ -49,6 +59,11 @@ fn hash_command_settings(configuration: &Configuration) -> u64 {
 
 /// `configuration` is that of the latest reload.
 pub fn add_running_handler(handlers: &mut Handlers, configuration: Arc<Mutex<Arc<Configuration>>>) {
+    let shared_configuration = configuration.clone();
+    handlers.add_handler(move |DefaultsRequest| {
+        let defaults = shared_configuration.lock().cluster.program.list_defaults();
+        Ok(defaults.into_iter().map(|(name, value)| (name, value.to_bits())).collect())
+    });
     handlers.add_handler(move |RunningRequest| {
         let running = configuration.lock().clone();
         Ok((hash_command_settings(&running), RunningController::new(&running.cluster)))
@@ -222,6 +237,17 @@ pub fn read_running_parts(
 }
 
 impl Configuration {
+    /// Returns the parameters of the file that 2 of `replicas` run.
+    pub fn fetch_running_parameters(&self, replicas: &[NodeId]) -> Result<FileParameters> {
+        let (cluster_id, replicas) = (self.cluster.id, replicas.iter().map(|&id| self.get_node(id).clone()));
+        fetch_confirmed_answer(replicas, move |replica| {
+            let mut file = FileParameters::parse_text(&download_text(&cluster_id, replica, true)?)?;
+            let defaults = send_node_request(&cluster_id, replica, &DefaultsRequest)?;
+            file.defaults = Some(defaults.into_iter().map(|(name, bits)| (name, f64::from_bits(bits))).collect());
+            Ok(file)
+        })
+    }
+
     /// Returns an earlier generation that replicas still run after `quorumloop apply`, if it has other loops or shards.
     pub fn find_running_configuration(&self, registry: &Registry) -> Option<Self> {
         let file = (self.plan.generation > 0).then(|| self.clone())?;

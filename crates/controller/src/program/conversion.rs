@@ -5,7 +5,7 @@ use zerocopy::FromBytes;
 use super::Program;
 use super::switching::list_latching_targets;
 use crate::channel_merge::CHANNEL_STATE_SIZE;
-use crate::commands::{self, CommandState, Effect, PROGRAM_SIZE, ProgramOrigin, Target};
+use crate::commands::{self, CommandState, Effect, PROGRAM_SIZE, ProgramOrigin, ProgramReference, Target};
 use crate::control_law::{BINDING_SIZE, SPARE_SIZE, TIME_SIZE};
 use crate::failed_steps::FAILED_STEPS_SIZE;
 use crate::isolation::{Function, INITIALIZATION_TIMEOUT};
@@ -49,6 +49,11 @@ fn split_stored_state<'a>(
 impl ControllerRevision {
     /// The bytes that checkpoint version 5 has added to each state.
     pub const VERSION_5_GROWTH: usize = SPARE_SIZE + PROGRAM_SIZE;
+
+    /// Returns the program that `stored` names, which this controller has written under checkpoint version 5 or later.
+    pub fn find_stored_program(&self, stored: &[u8]) -> Option<ProgramReference> {
+        Some(split_stored_state(stored, self, (SPARE_SIZE, PROGRAM_SIZE))?.commands.program)
+    }
 
     /// Returns `stored`, which this controller has written under checkpoint version 4, in the present layout. It names no program.
     pub fn extend_version_4_state(&self, stored: &[u8]) -> Option<Vec<u8>> {
@@ -100,8 +105,8 @@ impl Program {
         let has_same_fields = shape.command_field_hash == revision.command_field_hash;
         let is_configured = match program.origin {
             ProgramOrigin::File => true,
-            ProgramOrigin::Parameters => conversion.retention == Some(Retention::Nothing),
-            ProgramOrigin::Controller(_) => !is_converted,
+            ProgramOrigin::Controller(fingerprint) if fingerprint != self.get_fingerprint() => !is_converted,
+            _ => conversion.retention == Some(Retention::Nothing),
         };
         if is_configured {
             program = self.get_configured_reference(conversion.loop_id);

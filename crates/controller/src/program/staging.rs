@@ -7,14 +7,23 @@ use super::loop_checks::keeps_parameters;
 use super::{DeployedController, Variant};
 use crate::control_law::ControlLaw;
 use crate::parameters::insert_parameters;
-use crate::{ArtifactHash, LoopProfile, ParameterError, ParameterSet, ProfileBuilder, Program, ProgramArtifact};
+use crate::{
+    ArtifactHash, LoopProfile, ParameterError, ParameterSet, ProfileBuilder, Program, ProgramArtifact, ValueName,
+};
 
 /// Why a running loop cannot switch to a controller or to parameters.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum SwitchError {
     /// Device nodes or stored commands depend on what differs.
     #[error("it has other {0} than the configured controller. That needs `controller_library` and `quorumloop apply`")]
     Interface(&'static str),
+    /// The controller has dropped or renumbered this name.
+    #[error(
+        "the configured controller names {signal} = {value} `{name}`, and it does not. That needs `controller_library` and \
+         `quorumloop apply`",
+        signal = .0.signal, value = .0.value, name = .0.name
+    )]
+    ValueName(ValueName),
     /// The controller's own state does not fit.
     #[error(
         "its state has {size} bytes, and a running loop has room for {capacity}. A larger one needs `controller_library` and \
@@ -66,6 +75,13 @@ impl Program {
             return Err(SwitchError::StateSize { size, capacity });
         }
         Ok(())
+    }
+
+    /// Fails if a value name means something else to `controller`. Commands, gateways and reports use this controller's names.
+    /// It is no part of [`Self::check_successor`], which a controller that a state already names must pass.
+    pub fn check_value_names(&self, controller: &Self) -> Result<(), SwitchError> {
+        let conflict = self.get_value_names().find_conflict(controller.get_value_names());
+        conflict.map_or(Ok(()), |name| Err(SwitchError::ValueName(name.clone())))
     }
 
     /// Lets programs name `controller`, whose file is the artifact `hash`. It prepares the steps of `worker_count` workers, for

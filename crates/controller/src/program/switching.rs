@@ -9,8 +9,8 @@ use crate::commands::{Action, Command, CommandState, Effect, Entry, ProgramOrigi
 use crate::failed_steps::{LOST_STATE_BYTES, cancel_retry_delay};
 use crate::isolation::{Function, ParameterList};
 use crate::{
-    ArtifactHash, COMMAND_SOURCE, LoopProgram, Parameter, Program, Retention, STATE_SIZE_MAX, Step, StepContext,
-    StepError, StoredState, SwitchError,
+    ArtifactHash, COMMAND_SOURCE, LoopProgram, Parameter, ParameterValues, Program, Retention, STATE_SIZE_MAX, Step,
+    StepContext, StepError, StoredState, SwitchError,
 };
 
 /// The processor time of a native controller's conversion, for which a worker waits.
@@ -218,7 +218,7 @@ impl Program {
 
     /// A parameter that `former` lacks counts as unchanged.
     fn call_adapter(&self, former: &Self, loop_id: u32, state: &mut [u8]) -> Result<(), StepError> {
-        if !self.law.controller.has_state_adapter() {
+        if !self.has_state_adapter() {
             return Ok(());
         }
         let [values, former_values] =
@@ -231,7 +231,29 @@ impl Program {
             true => ParameterList::from_iter(former_values.iter().copied()),
             false => self.law.parameters.iter().zip(values).map(find_former_value).collect(),
         };
-        if former_values[..] == *values {
+        self.adapt_controller_state(&former_values, values, state)
+    }
+
+    /// True if the controller has an `adapt_state`.
+    pub fn has_state_adapter(&self) -> bool {
+        self.law.controller.has_state_adapter()
+    }
+
+    /// Adapts the stored `state` of `loop_id` to this program's parameters. It has had `former`, and the defaults of the others.
+    pub fn adapt_stored_state(
+        &self,
+        loop_id: u32,
+        former: &ParameterValues,
+        state: &mut [u8],
+    ) -> Result<(), StepError> {
+        let find_value = |parameter: &Parameter| former.get(&parameter.name).copied().unwrap_or(parameter.default);
+        let former_values = ParameterList::from_iter(self.law.parameters.iter().map(find_value));
+        let state = &mut state[self.get_controller_state_offset()..][..self.law.controller_size];
+        self.adapt_controller_state(&former_values, self.get_profile(loop_id).parameter_set.get_values(), state)
+    }
+
+    fn adapt_controller_state(&self, former_values: &[f64], values: &[f64], state: &mut [u8]) -> Result<(), StepError> {
+        if former_values == values || !self.has_state_adapter() {
             return Ok(());
         }
         let frames = [former_values.as_bytes(), values.as_bytes(), &[], &[], &[]];

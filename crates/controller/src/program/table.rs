@@ -71,6 +71,11 @@ impl Program {
         Self { table: Arc::default(), ..self.clone() }
     }
 
+    /// True if the controller `hash` has been added.
+    pub fn has_controller(&self, hash: ArtifactHash) -> bool {
+        self.table.entries.load().controllers.contains_key(&hash)
+    }
+
     /// Returns the added program `hash`.
     pub fn find_added_program(&self, hash: ArtifactHash) -> Option<Arc<Self>> {
         self.table.entries.load().programs.get(&hash).cloned()

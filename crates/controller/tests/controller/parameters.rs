@@ -134,3 +134,12 @@ fn the_check_finds_a_table_that_follows_a_parameter() {
         assert!(get_failed_trials(&report).contains(&Trial::OtherParameters), "condition={condition}: {report}");
     }
 }
+
+#[test]
+fn a_program_of_release_0_5_0_keeps_its_hash_and_its_rollback_target() {
+    let bytes = include_bytes!("../../../../tests/data/release-0.5.0/program-artifact");
+    let artifact = quorumloop_controller::ProgramArtifact::decode(bytes).unwrap();
+    assert_eq!(artifact.compute_hash().to_string(), "35e95fc892b430ac12fa508963097beee865261335f0679cc4a6e1d8a2024385");
+    assert_eq!(artifact.setup.parameters, [("droop_percent".into(), 4.0), ("rated_power_kw".into(), 1000.0)].into());
+    assert_eq!(artifact.find_last_change().unwrap().former_setup.parameters, [("droop_percent".into(), 4.0)].into());
+}

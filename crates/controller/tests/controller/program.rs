@@ -239,3 +239,28 @@ fn the_registry_rejects_duplicates_and_lists_known_names() {
     assert_eq!((register(), register()), (Ok(()), Err(RegistryError::DuplicateName { name: "test".into() })));
     assert_eq!(registry.get("tset").unwrap_err().to_string(), "unknown controller \"tset\", expected one of: test");
 }
+
+#[test]
+fn the_documented_state_size_is_accepted_with_the_most_command_fields() {
+    /// With 6 bytes for each of the 2 channels, that is 16,384.
+    const STATE_SIZE: usize = 16_372;
+    struct LargeController;
+
+    impl Controller for LargeController {
+        type State = [u8; STATE_SIZE];
+
+        fn get_description(&self) -> Description {
+            let fields =
+                (0..COMMAND_FIELD_COUNT_MAX).map(|index| CommandField::new(format!("field{index}"), 0.0..=1.0));
+            Description { command_fields: fields.collect(), ..TestController::new(report_channels).description }
+        }
+
+        fn get_initial_state(&self, _loop_id: u32) -> Self::State {
+            [0; STATE_SIZE]
+        }
+
+        fn step(&self, _state: &mut Self::State, _input: &Input, _setpoints: &mut [f32]) {}
+    }
+
+    assert!(Program::new(LargeController).unwrap().get_state_size() > 16_384);
+}

@@ -4,12 +4,15 @@
 //! node that is down or late, and a feedback channel without feedback.
 
 use quorumloop_alarm::{AlarmKind, Alarms};
-use quorumloop_controller::Program;
+use quorumloop_controller::{ArtifactHash, LoopProgram, Program};
+use quorumloop_engine::Node;
 use quorumloop_wire::{LoopId, Time};
 use std::collections::BTreeMap;
 
 /// A channel counts as stale for this long after it last was, so that an intermittent fault raises one alarm.
 const HOLD_DURATION: Time = 1_000_000_000;
+/// Reading a loop's program takes a lock that its worker needs, so it is not done for each record.
+const PROGRAM_READ_INTERVAL: Time = 250_000_000;
 const LISTED_CHANNEL_COUNT_MAX: usize = 6;
 
 pub struct StaleInputs {
@@ -17,35 +20,51 @@ pub struct StaleInputs {
     period_ns: Time,
     /// By loop and channel index: the monotonic time at which it was last stale.
     stale_channels: BTreeMap<LoopId, BTreeMap<usize, Time>>,
+    /// Of each loop's program, with the monotonic time at which it was read.
+    program_hashes: BTreeMap<LoopId, (ArtifactHash, Time)>,
 }
 
 impl StaleInputs {
     pub fn new(program: &Program, period_ns: Time) -> Self {
-        Self { program: program.clone(), period_ns, stale_channels: BTreeMap::new() }
+        Self { program: program.clone(), period_ns, stale_channels: BTreeMap::new(), program_hashes: BTreeMap::new() }
     }
 
     pub fn replace_program(&mut self, program: &Program, has_loop: impl Fn(LoopId) -> bool) {
         self.program = program.clone();
+        self.program_hashes.clear();
         self.stale_channels.retain(|&loop_id, _| has_loop(loop_id));
     }
 
+    /// A `set` or a `deploy` can change a loop's limits, and the channels that it uses.
+    fn find_program<'a>(&mut self, node: &'a Node, loop_id: LoopId, monotonic: Time) -> Option<LoopProgram<'a>> {
+        let recent =
+            self.program_hashes.get(&loop_id).filter(|(_, read_at)| monotonic - read_at < PROGRAM_READ_INTERVAL);
+        if let Some(&(hash, _)) = recent {
+            return node.cluster.program.find_program(loop_id, hash);
+        }
+        let program = node.find_loop_program(loop_id)?;
+        self.program_hashes.insert(loop_id, (program.get_profile(loop_id).program_hash, monotonic));
+        Some(program)
+    }
+
     /// `ages` has a little-endian `u16` per channel, or nothing if all are 0.
-    pub fn note_ages(&mut self, loop_id: LoopId, ages: &[u8], monotonic: Time, alarms: &mut Alarms) {
+    pub fn note_ages(&mut self, node: &Node, loop_id: LoopId, ages: &[u8], monotonic: Time, alarms: &mut Alarms) {
         if ages.is_empty() && !self.stale_channels.contains_key(&loop_id) {
             return;
         }
+        let Some(program) = self.find_program(node, loop_id, monotonic) else { return };
         let mut channels = self.stale_channels.remove(&loop_id).unwrap_or_default();
         let previous_count = channels.len();
         for (index, &age) in ages.as_chunks().0.iter().enumerate() {
-            let limit = self.program.compute_age_limit(loop_id, index, self.period_ns);
-            if self.program.is_channel_used(index) && u16::from_le_bytes(age) > limit {
+            let limit = program.compute_age_limit(loop_id, index, self.period_ns);
+            if program.is_channel_used(index) && u16::from_le_bytes(age) > limit {
                 channels.insert(index, monotonic);
             }
         }
         let raised_count = channels.len();
         channels.retain(|_, stale_at| monotonic - *stale_at <= HOLD_DURATION);
         if (raised_count, channels.len()) != (previous_count, previous_count) {
-            let cause = (!channels.is_empty()).then(|| self.describe_channels(&channels));
+            let cause = (!channels.is_empty()).then(|| Self::describe_channels(&program, &channels));
             alarms.set_loop_alarm(AlarmKind::StaleInput, loop_id, cause);
         }
         if !channels.is_empty() {
@@ -54,11 +73,11 @@ impl StaleInputs {
     }
 
     /// Names a source in place of its channels if all that are used are stale.
-    fn describe_channels(&self, channels: &BTreeMap<usize, Time>) -> String {
-        let (description, mut remainder) = (self.program.get_description(), channels.clone());
+    fn describe_channels(program: &Program, channels: &BTreeMap<usize, Time>) -> String {
+        let (description, mut remainder) = (program.get_description(), channels.clone());
         let mut names = Vec::new();
         for source in &description.sources {
-            let used = source.channel_indexes.iter().filter(|&&index| self.program.is_channel_used(index));
+            let used = source.channel_indexes.iter().filter(|&&index| program.is_channel_used(index));
             if used.clone().count() > 1 && used.clone().all(|index| channels.contains_key(index)) {
                 names.push(format!("the source {}", source.name));
                 used.for_each(|index| _ = remainder.remove(index));

@@ -305,7 +305,7 @@ impl Observer {
             }
             Record::Health { loop_id, supporters, liars, ages } => {
                 self.loop_values.store_ages(loop_id, ages, clock.monotonic);
-                self.stale_inputs.note_ages(loop_id, ages, clock.monotonic, &mut self.alarms);
+                self.stale_inputs.note_ages(&self.node, loop_id, ages, clock.monotonic, &mut self.alarms);
                 for (replica, peer) in state.shard.replicas.iter().enumerate() {
                     // The interval in which this replica started to vote may hold no evidence at all.
                     let is_absent = !supporters.is_empty() && !supporters.contains(replica);
