@@ -194,10 +194,14 @@ impl RequestArguments {
         registry: &Registry,
         create_request: impl Fn(&Configuration, &[LoopId], Option<&Recipient>) -> Result<Request> + Sync,
     ) -> Result<ExitCode> {
-        let send_request = |configuration: &_, key: &_, loops: &[LoopId], request: &Request, issued_at| {
-            let requests = loops.iter().map(|&id| (id, request.clone())).collect();
-            dispatch_delayed_commands(configuration, key, requests, issued_at)
-        };
+        let started_at = read_system_clock().now;
+        let send_request =
+            |configuration: &_, key: &_, loops: &[LoopId], request: &Request, issued_at: Option<Time>| {
+                // A reset must not end a trip that comes while the configuration is being compared.
+                let issued_at = issued_at.or((*request == Request::Reset).then_some(started_at));
+                let requests = loops.iter().map(|&id| (id, request.clone())).collect();
+                dispatch_delayed_commands(configuration, key, requests, issued_at)
+            };
         if let Some(directory) = &self.fleet {
             return self.send_to_fleet(directory, registry, |recipient| {
                 let &Recipient { configuration, key, loops, issued_at, .. } = recipient;

@@ -225,3 +225,43 @@ fn a_command_that_was_timed_by_clocks_ahead_is_not_prolonged_by_a_boot_with_sync
     site.wait_for_power(PERMANENT_KW);
     assert_eq!(site.list_powers(), [SAFE_KW, PERMANENT_KW]);
 }
+
+#[test]
+fn a_key_that_may_only_dispatch_cannot_give_a_loop_another_time() {
+    use quorumloop_controller::commands::{Action, Command};
+    let mut site = Site::new(1);
+    site.run_command("key add alice --actions dispatch", 0);
+    site.prepare_virtual_hosts();
+    NODE_NAMES.into_iter().for_each(|name| site.start_virtual_host(name));
+    site.wait_for_recovery();
+    let (sender, submissions) = std::sync::mpsc::channel();
+    site.start_proxies(move |request| match request.is_submission() {
+        true => sender.send(request).map_or(Ok(Vec::new()), |()| Err(std::io::ErrorKind::Other.into())),
+        false => request.forward_to_replica(),
+    });
+    let values = "active_power_kw=1 reactive_power_kvar=0 mode=run";
+    let arguments =
+        format!("dispatch --config proxied.toml --all --key-file keys/alice.key --duration-ms 9000 {values}");
+    let mut client = site.create_command(&arguments).spawn().unwrap();
+    let request = submissions.recv().unwrap();
+    client.kill().and_then(|()| client.wait()).unwrap();
+
+    let cluster_id = site.read_configuration().cluster.id;
+    let key = quorumloop_configuration::keys::read_secret_key(&site.get_path("keys/alice.key")).unwrap();
+    let keyring = quorumloop_wire::Keyring::new(cluster_id, 0, &key, []).unwrap();
+    for (error_ns, is_refused) in [(HOUR_NS, true), (0, false)] {
+        let mut envelope: serde_json::Value = serde_json::from_slice(&request.bytes).unwrap();
+        let submission = &mut envelope["arguments"]["commands"][0];
+        let mut command = Command::decode(&hex::decode(submission["frame"].as_str().unwrap()).unwrap()).unwrap();
+        let Action::Set(setting) = &mut command.action else { panic!("{command:?}") };
+        setting.utc = setting.utc.map(|utc| utc + error_ns);
+        let (frame, binding) = (command.encode(3), submission["binding"].as_u64().unwrap().to_le_bytes());
+        let size = (frame.len() as u32).to_le_bytes();
+        let signed_bytes = [&b"quorumloop command 4"[..], &cluster_id, &[0; 4], &binding, &size, &frame].concat();
+        submission["frame"] = hex::encode(&frame).into();
+        envelope["arguments"]["signature"] = hex::encode(keyring.sign_bytes(&signed_bytes)).into();
+        let bytes = envelope.to_string().into();
+        let answer = super::dispatch_proxy::ProxiedRequest { bytes, ..request.clone() }.fetch_answers()[0].take();
+        assert_eq!(answer["reason"].as_str().map(|it| it.contains("this replica's clock")), is_refused.then_some(true));
+    }
+}

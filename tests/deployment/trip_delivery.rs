@@ -5,6 +5,7 @@ use crate::{NODE_NAMES, Site, wait_until};
 use rustix::process::Signal;
 use serde_json::json;
 use std::fs;
+use std::sync::{Arc, RwLock, mpsc};
 
 #[test]
 fn with_an_outdated_file_a_trip_goes_to_the_loop_that_has_the_name_now() {
@@ -66,4 +67,23 @@ fn a_trip_reaches_both_sites_while_only_one_runs_a_deferred_period() {
         let output = site.create_command("trip --all").output().unwrap();
         output.status.success() && String::from_utf8_lossy(&output.stdout).matches("took effect").count() == 2
     });
+}
+
+#[test]
+fn a_reset_whose_first_requests_are_slow_ends_no_later_trip() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    let (gate, (sender, requests)) = (Arc::new(RwLock::new(())), mpsc::channel());
+    let (proxy_gate, closure) = (gate.clone(), gate.write());
+    site.start_proxies(move |request| {
+        _ = sender.send(());
+        drop(proxy_gate.read());
+        request.forward_to_replica()
+    });
+    let mut reset = site.create_command("reset --config proxied.toml --all").spawn().unwrap();
+    requests.recv().unwrap();
+    site.run_command("trip --all", 0);
+    drop(closure);
+    assert_eq!(reset.wait().unwrap().code(), Some(1));
+    assert_eq!(site.fetch_commands()[0]["state"], "tripped");
 }

@@ -16,7 +16,7 @@ use quorumloop_configuration::management::Handlers;
 use quorumloop_configuration::operators::{Operator, Permission};
 use quorumloop_configuration::{Configuration, RunningController};
 use quorumloop_controller::commands::{Action, Command, count_valid_periods, get_frame_size};
-use quorumloop_controller::{ArtifactHash, LoopProgram, Program, SwitchError};
+use quorumloop_controller::{ArtifactHash, CLOCK_TOLERANCE, LoopProgram, Program, SwitchError};
 use quorumloop_engine::{Node, Shard, Timing};
 use quorumloop_node::{CheckpointFile, read_system_clock};
 use quorumloop_wire::{Certificate, LoopId, Period, Time};
@@ -213,6 +213,9 @@ impl<'a> Intake<'a> {
         (permissions.map_err(|error| create_refusal(&error, true))?.into_iter())
             .try_for_each(|permission| self.operator.check_permission(permission, site_id))
             .map_err(|error| create_refusal(&error, false))?;
+        if self.operator.check_permission(Permission::SetTime, site_id).is_err() {
+            self.check_sender_time(loop_id, command).map_err(|error| create_refusal(&error, false))?;
+        }
         if let Action::LoadSchedule { hash, .. } = command.action {
             self.validate_schedule(program, loop_id, (command, hash))?;
         }
@@ -239,6 +242,28 @@ impl<'a> Intake<'a> {
             binding == cluster.get_loop_binding(loop_id),
             "the signature does not verify for {}: the loop's name, the controller or period_us differs in your configuration",
             cluster.get_loop_name(loop_id)
+        );
+        Ok(())
+    }
+
+    /// A loop without a time takes it from a timed command. A key that may not set the time can so give it only this host's.
+    fn check_sender_time(&self, loop_id: LoopId, command: &Command) -> Result<()> {
+        let utc = match &command.action {
+            Action::Set(_) if command.is_immediate_trip() => None,
+            Action::Set(it) => it.utc.filter(|_| it.delay_period_count > 0 || it.duration_period_count.is_some()),
+            &Action::LoadSchedule { utc, .. } => utc,
+            _ => None,
+        };
+        let Some(utc) = utc else { return Ok(()) };
+        let certified = self.node.command_mailbox.read_status(loop_id).unwrap_or_default().certified;
+        let has_same_epoch = certified.decode_commands().map(|it| it.epoch) == command.base.map(|base| base.epoch);
+        let has_time = has_same_epoch && certified.time.find_offset().is_some();
+        let tick = command.periods.start().saturating_mul(self.node.cluster.settings.timing.period_ns);
+        let own_utc = tick.saturating_add(read_system_clock().now - read_loop_time(self.node, loop_id));
+        // The client allows for one tolerance, and the link can add to that.
+        ensure!(
+            has_time || utc.abs_diff(own_utc) <= 2 * CLOCK_TOLERANCE as u64,
+            "the loop's time is unknown, and the command's differs from this replica's clock; run `quorumloop set-time`"
         );
         Ok(())
     }

@@ -285,7 +285,10 @@ impl Tracker {
         // An issue in the future is from a wrong clock. It counts only if the loop has changed during the wait.
         let issue_period = self.timing.get_period(time.loop_time - (time.wall_time - issued_at));
         let is_recent = latest_ms as Time <= time.wall_time / 1_000_000 || state.change_period >= issue_period;
-        !is_exempt && is_recent && latest_ms > self.id >> RANDOM_ID_BIT_COUNT
+        let is_later = is_recent && latest_ms > self.id >> RANDOM_ID_BIT_COUNT;
+        // Whatever the clock of its workstation says, a trip may have come between a reset's issue and its first read.
+        let is_unread = self.request == Request::Reset && self.attempt_count == 0 && state.change_period > issue_period;
+        !is_exempt && (is_later || is_unread)
     }
 
     /// A command for a fleet's common start is pending if it can be, so that no other request makes it late. One that may have

@@ -90,7 +90,8 @@ fn a_delayed_request_is_refused_only_after_a_later_one_that_replaces_it() {
         (create_request(), future_ms, 0, PERIOD - 5, true),
         (Request::Switch { hash, previous: hash }, issue_ms + 1, issue_ms - 1, PERIOD - 5, false),
         (Request::Switch { hash, previous: hash }, 0, issue_ms + 1, PERIOD - 5, true),
-        (Request::Reset, issue_ms - 1, 0, PERIOD - 5, false),
+        (Request::Reset, issue_ms - 1, 0, PERIOD - 100, false),
+        (Request::Reset, issue_ms - 1, 0, PERIOD - 99, true),
         (Request::Reset, issue_ms + 1, 0, PERIOD - 5, true),
         (Request::Trip, issue_ms + 1, 0, PERIOD - 5, false),
     ] {
