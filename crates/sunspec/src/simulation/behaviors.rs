@@ -118,8 +118,8 @@ fn run_pair(behaviors: [&Behavior; 2], has_trip: bool, generator: &mut Rng) {
         simulation.run_for(1.0);
         simulation.wait_for_power(POWER_KW);
     }
-    // The controller may lead its reference by one more tolerance.
-    let power_range_kw = 0.0..=POWER_KW + 2.0 * TOLERANCE_KW;
+    // The controller corrects its setpoint in both directions, and may lead its reference by one more tolerance.
+    let power_range_kw = -TOLERANCE_KW..=POWER_KW + 2.0 * TOLERANCE_KW;
     assert_eq!(simulation.take_powers_kw().into_iter().find(|power_kw| !power_range_kw.contains(power_kw)), None);
     simulation.terminate_nodes();
     let equipment = simulation.get_equipment();
