@@ -94,7 +94,8 @@ fn list_endpoints(table: &GroupTable, site: &Site, loop_names: Option<&[String]>
     );
     let names = (0..loop_count).map(|index| loop_names.map_or(index.to_string(), |names| names[index].clone()));
     let pairs = table.addresses.iter().cycle().zip(unit_ids.iter().cycle());
-    let endpoints = pairs.map(|(address, &unit_id)| Endpoint { address: address.clone(), unit_id });
+    let endpoints =
+        pairs.map(|(address, &unit_id)| Endpoint { address: address.clone(), unit_id, shares_bridge: false });
     let mut endpoints = BTreeMap::from_iter(names.zip(endpoints));
     let take_endpoint = |name| endpoints.remove(name).with_context(|| format!("the loop {name} has no address"));
     site.loop_names.iter().map(take_endpoint).collect()
@@ -266,6 +267,16 @@ fn check_exclusive_writers(groups: &[EquipmentGroup]) -> Result<()> {
     Ok(())
 }
 
+fn mark_shared_bridges(groups: &mut [EquipmentGroup]) {
+    let mut unit_ids = BTreeMap::<Address, BTreeSet<u8>>::new();
+    for endpoint in groups.iter().flat_map(|group| &group.endpoints) {
+        unit_ids.entry(endpoint.address.clone()).or_default().insert(endpoint.unit_id);
+    }
+    for endpoint in groups.iter_mut().flat_map(|group| &mut group.endpoints) {
+        endpoint.shares_bridge = unit_ids[&endpoint.address].len() > 1;
+    }
+}
+
 /// Returns the tables of all sites, in the order of the file.
 pub fn list_equipment(configuration: &Configuration) -> Result<Vec<EquipmentGroup>> {
     let convert_tables = || {
@@ -285,6 +296,7 @@ pub fn list_equipment(configuration: &Configuration) -> Result<Vec<EquipmentGrou
                 .and_then(|()| check_setpoint_coverage(&groups[first_index..], configuration))
                 .with_context(|| format!("[[site.sunspec]] of site {}", site.name))?;
         }
+        mark_shared_bridges(&mut groups);
         check_exclusive_writers(&groups).map(|()| groups)
     };
     convert_tables().with_context(|| configuration.path.display().to_string())

@@ -327,7 +327,8 @@ mod tests {
                 read_count_max: READ_COUNT_MAX,
                 ..Default::default()
             };
-            let transport = Transport::new(Endpoint { address, unit_id: 1 }, Duration::from_millis(100));
+            let transport =
+                Transport::new(Endpoint { address, unit_id: 1, shares_bridge: false }, Duration::from_millis(100));
             let mut connection = Connection::from_transport(transport, record.into());
             let response = runtime.block_on(async {
                 connection.start_cycle().await?;

@@ -20,6 +20,9 @@ pub const QUIET_TIMES: [Duration; 3] = [Duration::ZERO, Duration::from_secs(1), 
 /// After a response, this many new connections that the equipment closes do not advance [`QUIET_TIMES`]. It may have
 /// reached its connection limit, and a quiet time would delay the use of the next free connection.
 const REFUSAL_COUNT_MAX: u32 = 8;
+/// Replaces a shorter timeout once a connection to a shared bridge has had no response, and until the unit answers. The bridge
+/// may need longer to report a dead unit, and each abandoned request would lengthen its queue for all units.
+const BRIDGE_TIMEOUT_MIN: Duration = Duration::from_secs(10);
 /// The delays before each repeat of a request that gets a transient exception.
 const REPEAT_DELAYS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(10)];
 /// Each response multiplies the time of an earlier, slower one by this.
@@ -30,6 +33,8 @@ const CLOSED_CAUSE: &str = "the connection was closed";
 pub struct Endpoint {
     pub address: Address,
     pub unit_id: u8,
+    /// The configuration has another unit at this address.
+    pub shares_bridge: bool,
 }
 
 impl fmt::Display for Endpoint {
@@ -179,7 +184,7 @@ impl Transport {
 
     async fn connect_client(&mut self) -> Result<client::Context> {
         ensure!(!(self.is_pipelined || self.is_spare && self.evicted_at.is_some()), CLOSED_CAUSE);
-        let Endpoint { address, unit_id } = &self.endpoint;
+        let Endpoint { address, unit_id, .. } = &self.endpoint;
         let connect = timeout(self.request_timeout, Socket::connect_to_address(address));
         let socket = connect.await.with_context(|| self.describe_timeout())??;
         self.socket.set_socket(&socket);
@@ -219,11 +224,19 @@ impl Transport {
         self.detect_pause();
         let is_write = !matches!(request, Request::ReadHoldingRegisters(..));
         ensure!(!(is_write && self.was_paused), "the node was paused between reading and writing");
+        // Only the identity is read before the first response, and it does not become outdated.
+        let waits_for_bridge = self.endpoint.shares_bridge && self.silent_connection_count > 1;
+        let response_timeout =
+            if waits_for_bridge { self.request_timeout.max(BRIDGE_TIMEOUT_MIN) } else { self.request_timeout };
         let (client, sent_at) = (self.client.as_mut().map_err(|cause| anyhow!("{cause}"))?, Instant::now());
-        let cause = match timeout(self.request_timeout, client.call(request)).await {
+        let cause = match timeout(response_timeout, client.call(request)).await {
             Ok(Ok(Ok(response))) => {
                 (self.silent_connection_count, self.remaining_refusal_count) = (0, REFUSAL_COUNT_MAX);
-                self.response_time = sent_at.elapsed().max(self.response_time.mul_f32(RESPONSE_TIME_DECAY));
+                if waits_for_bridge {
+                    self.active_at = Instant::now();
+                } else {
+                    self.response_time = sent_at.elapsed().max(self.response_time.mul_f32(RESPONSE_TIME_DECAY));
+                }
                 return Ok(response);
             }
             Ok(Ok(Err(exception))) => return Err(describe_exception(exception)),

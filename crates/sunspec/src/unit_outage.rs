@@ -9,6 +9,8 @@ use tokio_modbus::ExceptionCode;
 const PAUSE_FACTOR: u32 = 20;
 /// Bounds the delay of the first write to a unit that has returned.
 const PAUSE_MAX: Duration = Duration::from_secs(5);
+/// Overrides [`PAUSE_MAX`], so that the trips of other units pass a slow bridge between the probes.
+const PAUSE_FACTOR_MIN: u32 = 5;
 
 /// Successive requests to which the bridge has answered that it cannot reach the unit.
 struct Outage {
@@ -38,8 +40,9 @@ impl OutageTracker {
         let has_cycle_failed = !std::mem::take(&mut self.has_other_result) && request_count > 0;
         let Some(outage) = self.outage.as_mut().filter(|_| has_cycle_failed) else { return };
         if let Some(duration) = outage.failure_duration.take() {
+            let pause_max = PAUSE_MAX.max(PAUSE_FACTOR_MIN * duration);
             // The pause at most doubles a short outage.
-            let pause = (PAUSE_FACTOR * duration).min(outage.started_at.elapsed()).min(PAUSE_MAX);
+            let pause = (PAUSE_FACTOR * duration).min(pause_max).min(outage.started_at.elapsed());
             outage.probe_at = Some(Instant::now() + pause);
             outage.probe_index += 1;
         }

@@ -472,3 +472,24 @@ fn known_issue_the_latch_for_reversed_power_outlasts_the_loss_of_the_data_direct
     simulation.run_for(10.0);
     assert!(simulation.take_powers_kw().iter().all(|&power_kw| power_kw == 0.0), "reversed power has flowed again");
 }
+
+#[test]
+fn dead_units_do_not_fill_the_queue_of_a_bridge_whose_timeout_exceeds_timeout_ms() {
+    let second_table = "[[site.sunspec]]\naddresses = [\"127.0.0.1:5020\"]\nunit_ids = [2]\n\
+                        channels = { state_of_health = \"802.SoC\" }\n";
+    let mut simulation = Simulation::new(&(create_table("") + second_table), &STANDARD_MODELS);
+    simulation.get_equipment().connection_count_max = 8;
+    simulation.start_site();
+    simulation.get_equipment().port_delays.insert(5020, Duration::from_secs(1));
+    simulation.get_equipment().faults.extend(STANDARD_MODELS.map(|(id, _)| (id, Fault::Exception(BRIDGE_TIMEOUT))));
+    simulation.run_for(15.0);
+    simulation.get_equipment().request_count = 0;
+    simulation.run_for(60.0);
+    // Each of 4 connections may have one request of 1 s per pause of 5 s.
+    let request_count = simulation.get_equipment().request_count;
+    assert!(request_count <= 44, "{request_count} requests in 60 s");
+    simulation.get_equipment().port_delays.clear();
+    simulation.get_equipment().faults.clear();
+    simulation.dispatch_power(0.0, TRIP);
+    simulation.wait_for_integer(7.0, "802.SetOp", DISCONNECT);
+}
