@@ -39,6 +39,8 @@ CALL_RECORD = struct.Struct("<cBHIqq16f")
 MARKER = struct.pack("<Q", 0x7C3A91E5D24B68F0)
 # The command part of a state of probe.c starts with 8 receipts, the first version and the period of the last change.
 COMMAND_HEADER, COMMAND_PART_SIZE, BINDING_SIZE = struct.Struct("<16qQq"), 176 + 6 * 53 + 40, 8
+# With this flag, the receipts are 8 ids and then 8 effects of 6 bytes.
+FLAGS_OFFSET, HAS_REQUEST_ORDER = 159, 16
 PTRACE_SEIZE, PTRACE_INTERRUPT, PTRACE_DETACH, WAIT_ALL = 0x4206, 0x4207, 17, 0x40000000
 
 DISK_PATTERNS = ["saved_generation", "checkpoints", "periods", "applied.toml", "joining/*", "artifacts/*", "audit/*"]
@@ -60,8 +62,12 @@ def compile_c(source: str | Path, output: Path, *flags: str) -> None:
 
 
 def parse_certificate(certificate: bytes) -> SavedState:
-    *receipts, _, change_period = COMMAND_HEADER.unpack_from(certificate, -BINDING_SIZE - COMMAND_PART_SIZE)
-    return SavedState(struct.unpack_from("<Q", certificate, 21)[0], receipts[1::2], change_period)
+    commands = certificate[-BINDING_SIZE - COMMAND_PART_SIZE :]
+    *receipts, _, change_period = COMMAND_HEADER.unpack_from(commands)
+    effects = receipts[1::2]
+    if commands[FLAGS_OFFSET] & HAS_REQUEST_ORDER:
+        effects = [int.from_bytes(commands[start : start + 6], "little", signed=True) for start in range(64, 112, 6)]
+    return SavedState(struct.unpack_from("<Q", certificate, 21)[0], effects, change_period)
 
 
 def parse_checkpoints(data: bytes) -> dict[int, SavedState]:
