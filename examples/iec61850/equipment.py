@@ -25,6 +25,8 @@ ETHERTYPE_GOOSE = 0x88B8
 SOL_PACKET, PACKET_ADD_MEMBERSHIP, PACKET_MR_ALLMULTI = 263, 1, 2
 SAMPLES_PER_FRAME = 4
 PLANT_INTERVAL_S, TIME_CONSTANT_S = 0.004, 0.02
+# The voltage's angle leads the grid's by this reactance times the active power.
+REACTANCE_PU, RATED_POWER_KW = 0.1, 2500
 RUN_MODE, OPENING_MODE, TRIP_MODES = 1, 3, [3, 4]
 OFF, ON = 1, 2
 
@@ -135,7 +137,10 @@ class LoopEquipment:
             layout="4I4U",
         )
         quality = int(conditions.sample_quality)
-        self.stream.waves = [dataclasses.replace(wave, quality=quality) for wave in waves] if quality else waves
+        lead_deg = math.degrees(REACTANCE_PU * self.inverter.power_kw / RATED_POWER_KW)
+        self.stream.waves = [
+            dataclasses.replace(wave, phase_deg=wave.phase_deg + lead_deg, quality=quality) for wave in waves
+        ]
         if self.stream.smp_synch != conditions.smp_synch:
             self.stream.smp_synch = int(conditions.smp_synch)
             self.template = build_template(self.stream, SAMPLES_PER_FRAME, self.rate)

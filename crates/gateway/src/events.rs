@@ -58,6 +58,13 @@ impl EventSender {
             _ = self.sender.try_send(Event::new(value, value != self.typical_reading));
         }
     }
+
+    /// Takes a value that is no valid reading, and passes it on only if it is an alarm.
+    pub fn send_alarm(&mut self, value: f32) {
+        if value != self.typical_reading {
+            _ = self.sender.try_send(Event::new(value, true));
+        }
+    }
 }
 
 fn push_event(pending: &mut VecDeque<Event>, event: Event) {

@@ -16,7 +16,7 @@ const LISTED_RUN_COUNT: usize = 10;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct DeadlineCounts {
-    /// The first with setpoints.
+    /// The first with a message.
     pub first_period: Period,
     /// From that period to the end of the capture.
     pub period_count: i64,
@@ -41,6 +41,8 @@ pub struct DeadlineCounter {
     is_following: bool,
     /// The bits of the setpoints.
     history: BTreeMap<Period, Vec<u32>>,
+    /// Of the first miss message, if no setpoints have preceded it.
+    first_missed_period: Option<Period>,
     /// Each period whose setpoints were taken, with the time from its tick.
     applications: Vec<(Period, Time)>,
     counts: DeadlineCounts,
@@ -55,6 +57,7 @@ impl DeadlineCounter {
             outputs: program.get_default_setpoints(),
             is_following: false,
             history: BTreeMap::new(),
+            first_missed_period: None,
             applications: Vec::new(),
             counts: DeadlineCounts::default(),
         }
@@ -70,6 +73,9 @@ impl DeadlineCounter {
         };
         let mut is_safe = self.arbiter.poll_watchdog(arrived_at, &self.program, outputs);
         if header.is_miss {
+            if self.applications.is_empty() {
+                self.first_missed_period.get_or_insert(period);
+            }
             is_safe |= self.arbiter.apply_miss(header.applied_period, setpoints, arrived_at, &self.program, outputs);
         }
         self.counts.fallback_count += i64::from(is_safe && std::mem::take(&mut self.is_following));
@@ -107,6 +113,7 @@ impl DeadlineCounter {
     pub fn count_misses(&self, listened_until: Time) -> Option<DeadlineCounts> {
         let (&(first_period, _), &(last_applied, last_latency)) =
             self.applications.first().zip(self.applications.last())?;
+        let first_period = self.first_missed_period.map_or(first_period, |period| period.min(first_period));
         // Silence at the end counts too, except for the periods whose setpoints may still have been on their way.
         let last_arrival = self.timing.get_tick(last_applied) + last_latency;
         let last_period = last_applied + ((listened_until - last_arrival) / self.timing.period_ns - 2).max(0);

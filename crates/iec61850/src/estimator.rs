@@ -1,8 +1,9 @@
 //! Derives RMS values, power and frequency from the last two cycles of three-phase samples.
 //!
-//! The frequency is the one at which the positive-sequence voltage has the same phase in two successive cycles. All else is
+//! The frequency's estimate is the one at which the positive-sequence voltage has the same phase in two successive cycles. All else is
 //! a mean over exactly the last cycle, so neither harmonics nor unbalance nor an offset causes a ripple.
 
+use crate::frequency::{Estimate, FrequencyTracker};
 use crate::subscriber::{Fault, PointValue};
 use num_complex::Complex64;
 use std::collections::VecDeque;
@@ -48,16 +49,22 @@ struct Run {
     fault: Fault,
 }
 
+fn get_last_age(start: f64, length: f64) -> usize {
+    (start + length).ceil() as usize + 2
+}
+
 /// Returns the ages that the interval from `start` of `length` samples needs. Each has its weight in the mean of the
-/// linearly interpolated signal, and the factor that turns a phasor of that cycle length back.
+/// signal's cubic B-spline, and the factor that turns a phasor of that cycle length back. Linear interpolation would alias the
+/// squares of high harmonics. The spline needs a sample beyond each end, so the interval is one sample older.
 fn list_weights(start: f64, length: f64) -> impl Iterator<Item = (usize, f64, Complex64)> {
-    let integrate_triangle = |end: f64| {
-        let end = end.clamp(-1.0, 1.0);
-        0.5 + end - end * end.abs() / 2.0
+    let integrate_spline = |end: f64| {
+        let compute_term = |knot: f64| (knot - end.abs()).max(0.0).powi(4);
+        0.5 + (0.5 - (compute_term(2.0) - 4.0 * compute_term(1.0)) / 24.0).copysign(end)
     };
     let (first_age, step) = (start as usize, Complex64::cis(TAU / length));
-    (first_age..=(start + length).ceil() as usize).scan(step.powi(first_age as i32), move |rotation, age| {
-        let weight = integrate_triangle(start + length - age as f64) - integrate_triangle(start - age as f64);
+    (first_age..=get_last_age(start, length)).scan(step.powi(first_age as i32), move |rotation, age| {
+        let offset = start + 1.0 - age as f64;
+        let weight = integrate_spline(offset + length) - integrate_spline(offset);
         Some((age, weight / length, std::mem::replace(rotation, *rotation * step)))
     })
 }
@@ -81,7 +88,7 @@ impl Run {
 
     fn measure_cycle(&self, start: f64, length: f64) -> Result<Cycle, Fault> {
         let (mut squares, mut phasors) = ([0.0; 3], [Complex64::ZERO; 3]);
-        self.samples.get((start + length).ceil() as usize).ok_or(self.fault)?;
+        self.samples.get(get_last_age(start, length)).ok_or(self.fault)?;
         for (age, weight, rotation) in list_weights(start, length) {
             for (phase, value) in self.samples[age].into_iter().enumerate() {
                 squares[phase] += weight * value * value;
@@ -99,17 +106,30 @@ pub struct Estimator {
     nominal_voltage_v: f64,
     voltages: Run,
     currents: Run,
+    /// The time of the newest sample, from any origin.
+    time_s: f64,
+    tracker: FrequencyTracker,
 }
 
 impl Estimator {
     pub fn new(sample_rate: u16, nominal_frequency_hz: f64, nominal_voltage_v: f64) -> Self {
         let run = Run { samples: VecDeque::new(), fault: Fault::Silent };
-        Self { sample_rate, nominal_frequency_hz, nominal_voltage_v, voltages: run.clone(), currents: run }
+        let tracker = FrequencyTracker::new(nominal_frequency_hz);
+        Self {
+            sample_rate,
+            nominal_frequency_hz,
+            nominal_voltage_v,
+            voltages: run.clone(),
+            currents: run,
+            time_s: 0.0,
+            tracker,
+        }
     }
 
     /// Returns `false` if the sample has ended a run.
     pub fn push_sample(&mut self, Sample { voltages, currents }: Sample) -> bool {
         let mut is_continued = true;
+        self.time_s += 1.0 / f64::from(self.sample_rate);
         for (run, phases) in [(&mut self.voltages, voltages), (&mut self.currents, currents)] {
             is_continued &= phases.is_ok() || run.samples.is_empty();
             run.push_sample(phases);
@@ -117,12 +137,14 @@ impl Estimator {
         is_continued
     }
 
-    pub fn clear_samples(&mut self, fault: Fault) {
+    /// `gap_s` is the time since the previous sample, in which others may have been lost.
+    pub fn clear_samples(&mut self, fault: Fault, gap_s: f64) {
+        self.time_s += gap_s;
         self.push_sample(Sample { voltages: Err(fault), currents: Err(fault) });
     }
 
-    /// Returns `None` for a voltage that is dead or in a step. Its RMS values must still reach the protection.
-    fn compute_frequency(&self) -> Result<Option<f64>, Fault> {
+    /// A voltage that is dead or in a step is no error, because its RMS values must still reach the protection.
+    fn compute_frequency(&self) -> Result<Estimate, Fault> {
         let mut frequency_hz = self.nominal_frequency_hz;
         let voltage_min = VOLTAGE_RATIO_MIN * self.nominal_voltage_v;
         for _ in 0..ITERATION_COUNT_MAX {
@@ -136,25 +158,27 @@ impl Estimator {
             {
                 return Err(Fault::NoPositiveSequence);
             } else if lower < voltage_min {
-                return Ok(None);
+                return Ok(Estimate::Collapsed);
             }
             let correction_hz = frequency_hz * (newer * older.conj()).arg() / TAU;
             frequency_hz += correction_hz;
             let is_steady = lower >= STEADY_RATIO_MIN * higher;
             if !FREQUENCY_RANGE_HZ.contains(&frequency_hz) {
-                return if is_steady { Err(Fault::NoPositiveSequence) } else { Ok(None) };
+                return if is_steady { Err(Fault::NoPositiveSequence) } else { Ok(Estimate::Unsteady) };
             } else if correction_hz.abs() < FREQUENCY_TOLERANCE_HZ {
-                return Ok(is_steady.then_some(frequency_hz));
+                return Ok(if is_steady { Estimate::FrequencyHz(frequency_hz) } else { Estimate::Unsteady });
             }
         }
-        Ok(None)
+        Ok(Estimate::Unsteady)
     }
 
     /// Returns the values in the order of [`QUANTITIES`].
-    pub fn compute_quantities(&self) -> [PointValue; QUANTITIES.len()] {
-        let compute_values = || {
-            let frequency_hz = self.compute_frequency()?;
-            let length = f64::from(self.sample_rate) / frequency_hz.unwrap_or(self.nominal_frequency_hz);
+    pub fn compute_quantities(&mut self) -> [PointValue; QUANTITIES.len()] {
+        let mut compute_values = || {
+            let estimate = self.compute_frequency()?;
+            let frequency_hz = self.tracker.track_frequency(self.time_s, estimate);
+            let cycle_rate_hz = if let Estimate::FrequencyHz(it) = estimate { it } else { self.nominal_frequency_hz };
+            let length = f64::from(self.sample_rate) / cycle_rate_hz;
             let ([voltage_a, voltage_b, voltage_c], voltage_phasors) = self.voltages.measure_cycle(0.0, length)?;
             let currents = self.currents.measure_cycle(0.0, length);
             let [current_a, current_b, current_c] = [0, 1, 2].map(|phase| currents.map(|(values, _)| values[phase]));

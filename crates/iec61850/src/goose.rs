@@ -1,5 +1,6 @@
 //! Turns the GOOSE messages of one publisher into the values of its points.
 
+use crate::sequence::{Message, MessageClass, Position, Sequence};
 use crate::subscriber::{Fault, MILLISECOND, PointValue, PointValues, Subscriber};
 use crate::tables::{GoosePoint, Publisher, ValueType};
 use iec61850_rs::ber::Cursor;
@@ -8,6 +9,7 @@ use iec61850_rs::proto::ethernet::Frame;
 use iec61850_rs::proto::goose::GoosePduView;
 use quorumloop_wire::Time;
 use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// An Ethernet frame has no room for more.
 pub const VALUE_COUNT_MAX: usize = 750;
@@ -78,49 +80,18 @@ fn decode_point(point: &GoosePoint, leaves: &[Leaf]) -> PointValue {
     Some(value * point.scale.unwrap_or(1.0)).filter(|&value| (value as f32).is_finite()).ok_or(Fault::NotFinite)
 }
 
-/// The position of a message in its publisher's sequence.
-#[derive(Clone, Copy)]
-struct Position {
-    changed_at_ns: u64,
-    state_number: u32,
-    sequence_number: u32,
-}
-
-impl Position {
-    fn is_after(self, last: Self) -> bool {
-        // A restart sets `stNum` back, and a step of the publisher's clock sets `t` back.
-        self.changed_at_ns > last.changed_at_ns || self.has_later_numbers(last)
-    }
-
-    fn has_later_numbers(self, last: Self) -> bool {
-        let is_later = |number: u32, last_number: u32| number.wrapping_sub(last_number) as i32 > 0;
-        is_later(self.state_number, last.state_number)
-            || self.state_number == last.state_number && is_later(self.sequence_number, last.sequence_number)
-    }
-
-    /// True if neither `t` nor the numbers have gone back since `last`.
-    fn is_continuation_of(self, last: Self) -> bool {
-        self.changed_at_ns >= last.changed_at_ns && self.has_later_numbers(last)
-    }
-}
-
 pub struct GooseSubscriber {
     publisher: Publisher,
     points: Arc<[GoosePoint]>,
     leaves: Vec<Leaf>,
-    /// Of the last message that was taken.
-    position: Option<Position>,
-    /// Of the last message before the latest restart or step of the publisher's clock.
-    former_position: Option<Position>,
-    /// Of the last message since `position` that was outdated.
-    outdated_position: Option<Position>,
+    sequence: Sequence,
     values: PointValues,
 }
 
 impl GooseSubscriber {
     pub fn new(publisher: Publisher, points: Arc<[GoosePoint]>) -> Self {
         let (leaves, values) = (Vec::with_capacity(VALUE_COUNT_MAX), PointValues::new(points.len()));
-        Self { publisher, points, leaves, position: None, former_position: None, outdated_position: None, values }
+        Self { publisher, points, leaves, sequence: Sequence::new(), values }
     }
 
     /// An error is the reason to ignore the frame. A test set may send simulated frames beside the real ones.
@@ -149,30 +120,29 @@ impl GooseSubscriber {
             state_number: message.st_num,
             sequence_number: message.sq_num,
         };
-        let interrupted = self.position.filter(|&last| !position.is_continuation_of(last));
-        // A replay from before a restart looks like a step of the clock, and the reverse.
-        let mut predecessors = interrupted.into_iter().flat_map(|last| self.former_position.into_iter().chain([last]));
-        if predecessors.any(|last| !position.is_after(last)) {
-            // A restart can set both back. The old sequence has then expired, and the new one advances.
-            let is_advancing =
-                self.outdated_position.replace(position).is_some_and(|last| position.is_continuation_of(last));
-            if !is_advancing || now < self.values.expires_at {
-                return Err(Fault::Outdated);
+        decode_leaves(&message, &mut self.leaves)?;
+        let (data_hash, expires_at) = (xxh3_64(message.all_data_bytes()), now + Time::from(lifetime_ms) * MILLISECOND);
+        let class = self.sequence.classify_message(Message { position, data_hash, arrived_at: now, expires_at });
+        let values = self.points.iter().map(|point| decode_point(point, &self.leaves));
+        match class {
+            MessageClass::Duplicate => return Err(Fault::Outdated),
+            MessageClass::Current => {
+                self.values.values.iter_mut().zip(values).for_each(|(value, new_value)| *value = new_value);
+                (self.values.expires_at, self.values.ignored) = (expires_at, None);
+            }
+            MessageClass::Reordered => self.values.unsequenced_values.extend(values),
+            MessageClass::Conflicting => {
+                self.values.unsequenced_values.extend(values);
+                self.values.invalidate_values(Fault::SequenceConflict, now);
             }
         }
-        decode_leaves(&message, &mut self.leaves)?;
-        for (value, point) in self.values.values.iter_mut().zip(&*self.points) {
-            *value = decode_point(point, &self.leaves);
-        }
-        self.former_position = interrupted.or(self.former_position);
-        (self.position, self.outdated_position) = (Some(position), None);
-        (self.values.expires_at, self.values.ignored) = (now + Time::from(lifetime_ms) * MILLISECOND, None);
         Ok(())
     }
 }
 
 impl Subscriber for GooseSubscriber {
     fn receive_frame(&mut self, frame: &Frame, arrived_at: Time, _now: Time) -> bool {
+        self.values.unsequenced_values.clear();
         let result = self.take_message(frame, arrived_at);
         result.inspect_err(|&fault| self.values.ignored = Some((fault, arrived_at))).is_ok()
     }

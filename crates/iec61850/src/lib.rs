@@ -6,6 +6,7 @@ mod check;
 mod configuration;
 mod deadlines;
 mod estimator;
+mod frequency;
 #[doc(hidden)]
 pub mod fuzzing;
 mod gateway;
@@ -13,6 +14,7 @@ mod goose;
 mod sampled_values;
 mod scl;
 mod sensor;
+mod sequence;
 mod setpoint_message;
 mod socket;
 mod subscriber;

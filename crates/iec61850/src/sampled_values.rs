@@ -99,8 +99,9 @@ impl SampleSubscriber {
         }
         let mut is_due = false;
         for asdu in message.asdus().flatten() {
+            let gap_s = self.previous.map_or(0.0, |(.., previous_at)| (arrived_at - previous_at).max(0) as f64 / 1e9);
             let result = self.take_sample(&asdu, arrived_at);
-            is_due |= result.inspect_err(|&fault| self.estimator.clear_samples(fault)).unwrap_or(true);
+            is_due |= result.inspect_err(|&fault| self.estimator.clear_samples(fault, gap_s)).unwrap_or(true);
         }
         // Computing expired values would keep a thread that has fallen behind from catching up.
         if now - arrived_at >= READING_LIFETIME {

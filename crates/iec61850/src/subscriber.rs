@@ -18,6 +18,8 @@ pub enum Fault {
     Simulated,
     #[error("its frames are repeated or outdated")]
     Outdated,
+    #[error("its messages do not fit one sequence: it has restarted without a clock, or two devices have its identity")]
+    SequenceConflict,
     #[error("its frames have another gocbRef or svID")]
     OtherId,
     #[error("confRev is {actual}, expected {expected}")]
@@ -50,6 +52,8 @@ pub type PointValue = Result<f64, Fault>;
 
 pub struct PointValues {
     pub values: Vec<PointValue>,
+    /// Those of the last frame, if that was out of sequence. They are no readings, but an alarm among them counts.
+    pub unsequenced_values: Vec<PointValue>,
     /// Monotonic. From then on no value is valid.
     pub expires_at: Time,
     /// Why the last frame since these values was ignored, and when.
@@ -61,7 +65,12 @@ impl PointValues {
     const EXPLANATION_DURATION: Time = 5000 * MILLISECOND;
 
     pub fn new(point_count: usize) -> Self {
-        Self { values: vec![Err(Fault::Silent); point_count], expires_at: Time::MIN, ignored: None }
+        Self {
+            values: vec![Err(Fault::Silent); point_count],
+            unsequenced_values: Vec::new(),
+            expires_at: Time::MIN,
+            ignored: None,
+        }
     }
 
     pub fn check_expiry(&self, now: Time) -> Result<(), Fault> {

@@ -86,6 +86,13 @@ impl Subscription {
         let (values, readings) = (self.subscriber.get_values(), self.readings.input_buffer_mut());
         for (output, reading) in self.outputs.iter_mut().zip(&mut readings.values) {
             let mapping = &self.input.channels[output.mapping_index];
+            if let Some(events) = output.events.as_mut().filter(|_| !values.unsequenced_values.is_empty()) {
+                let read_point = |point: &InputPoint| values.unsequenced_values[point.index];
+                let terms = Vec::from_iter(mapping.decode_terms(read_point).map(Result::ok));
+                let value = mapping.decode_value(read_point).ok();
+                let value = value.or_else(|| mapping.complete_sum(&terms, output.complete_terms.as_deref()));
+                value.into_iter().for_each(|value| events.send_alarm(value));
+            }
             let read_point = |point: &InputPoint| values.get_value(point.index, arrived_at);
             let fault = mapping.list_points().find_map(|point| read_point(point).err());
             self.fault = self.fault.or(fault.map(|fault| (output.mapping_index, fault)));

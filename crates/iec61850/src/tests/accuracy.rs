@@ -1,13 +1,13 @@
 //! The estimator against closed formulas for the amplitudes and phases from which its samples are made.
 
 use crate::estimator::{Estimator, Sample};
-use crate::subscriber::{Fault, PointValue};
+use crate::subscriber::PointValue;
 use fastrand::Rng;
 use std::f64::consts::{SQRT_2, TAU};
 
-const VOLTAGE_V: f64 = 400.0;
+pub(super) const VOLTAGE_V: f64 = 400.0;
 const CURRENT_A: f64 = 2000.0;
-const FREQUENCY: usize = 4;
+pub(super) const FREQUENCY: usize = 4;
 
 /// Each harmonic's order, RMS value and phase. Order 0 is an offset.
 type Waveform = Vec<(f64, f64, f64)>;
@@ -31,7 +31,7 @@ fn draw_phases(generator: &mut Rng, rms: f64, lag: f64, harmonic_share: f64) -> 
 }
 
 /// Feeds `sample_count` samples, rounded as 9-2LE does, and returns the results after each.
-fn run_estimator(
+pub(super) fn run_estimator(
     estimator: &mut Estimator,
     sample_count: usize,
     compute_sample: impl Fn(f64) -> [[f64; 3]; 2],
@@ -45,7 +45,7 @@ fn run_estimator(
     }))
 }
 
-fn compute_balanced_sample(voltage_v: f64, angle: f64) -> [[f64; 3]; 2] {
+pub(super) fn compute_balanced_sample(voltage_v: f64, angle: f64) -> [[f64; 3]; 2] {
     [voltage_v, CURRENT_A].map(|rms| [0.0, 1.0, 2.0].map(|phase| SQRT_2 * rms * (angle - TAU * phase / 3.0).cos()))
 }
 
@@ -69,13 +69,17 @@ fn the_results_have_the_stated_accuracy() {
         let reactive_var: f64 =
             fundamentals.map(|(voltage, current)| voltage.1 * current.1 * (voltage.2 - current.2).sin()).sum();
         let apparent_va: f64 = voltages.iter().zip(currents).map(|(voltage, current)| voltage * current).sum();
-        let results = run_estimator(&mut Estimator::new(rate, nominal_hz, VOLTAGE_V), 400, |time_s| {
+        let results = run_estimator(&mut Estimator::new(rate, nominal_hz, VOLTAGE_V), 520, |time_s| {
             phases.each_ref().map(|waveforms| {
                 waveforms.each_ref().map(|waveform| compute_value(waveform, TAU * frequency_hz * time_s))
             })
         });
-        assert!(results[280..].iter().flatten().all(Result::is_ok), "seed {seed}");
-        for values in results.into_iter().filter(|values| values[0].is_ok()).map(|values| values.map(Result::unwrap)) {
+        assert!(results[430..].iter().flatten().all(Result::is_ok), "seed {seed}");
+        for results in results.into_iter().filter(|values| values[0].is_ok()) {
+            // The frequency needs more samples than the other values.
+            let values: [f64; 10] = std::array::from_fn(|index| {
+                results[index].unwrap_or(if index == FREQUENCY { frequency_hz } else { f64::MAX })
+            });
             let expected = voltages.into_iter().chain([voltages.iter().sum::<f64>() / 3.0]).chain(currents);
             for (value, expected) in values[..4].iter().chain(&values[5..8]).zip(expected) {
                 errors[0] = errors[0].max((value / expected - 1.0).abs());
@@ -89,13 +93,33 @@ fn the_results_have_the_stated_accuracy() {
 }
 
 #[test]
-fn a_ramp_of_the_frequency_lags_by_one_cycle() {
-    let results = run_estimator(&mut Estimator::new(4000, 50.0, VOLTAGE_V), 4000, |time_s| {
-        compute_balanced_sample(VOLTAGE_V, TAU * (50.0 * time_s - time_s * time_s))
-    });
-    for (index, values) in results.iter().enumerate().skip(200) {
-        let expected_hz = 50.0 - 2.0 * (index as f64 / 4000.0 - 0.02);
-        assert!((values[FREQUENCY].unwrap() - expected_hz).abs() < 0.003, "{index}: {values:?}");
+fn the_rms_bound_holds_with_all_harmonics_in_phase() {
+    let waveform = Vec::from_iter((1..=13).map(|order| (order.into(), if order == 1 { 1000.0 } else { 100.0 }, 0.0)));
+    for (rate, frequency_hz) in
+        [4000, 4800].into_iter().flat_map(|rate| (0..100).map(move |it| (rate, 70.0 - 0.3 * f64::from(it))))
+    {
+        let results = run_estimator(&mut Estimator::new(rate, 50.0, VOLTAGE_V), 380, |time_s| {
+            let angle = TAU * frequency_hz * time_s;
+            [compute_balanced_sample(VOLTAGE_V, angle)[0], [compute_value(&waveform, angle); 3]]
+        });
+        for values in &results[260..] {
+            let error = values[5].unwrap() / (1000.0 * 1.12_f64.sqrt()) - 1.0;
+            assert!(error.abs() < 2e-4, "rate={rate}, frequency_hz={frequency_hz}: {error}");
+        }
+    }
+}
+
+#[test]
+fn a_ramp_of_the_frequency_lags_by_one_cycle_and_within_1_hz_of_nominal_by_120_ms_more() {
+    for (rate_hz_per_s, first_s, filter_lag_s) in [(0.5, 1.0, 0.12), (2.0, 0.55, 0.0), (-6.0, 0.2, 0.0)] {
+        let results = run_estimator(&mut Estimator::new(4000, 50.0, VOLTAGE_V), 6000, |time_s| {
+            compute_balanced_sample(VOLTAGE_V, TAU * (50.0 - rate_hz_per_s / 2.0 * time_s) * time_s)
+        });
+        for (index, values) in results.iter().enumerate().skip((first_s * 4000.0) as usize) {
+            let (time_s, cycle_s) = (index as f64 / 4000.0, 1.0 / (50.0 - rate_hz_per_s * index as f64 / 4000.0));
+            let expected_hz = 50.0 - rate_hz_per_s * (time_s - cycle_s - filter_lag_s);
+            assert!((values[FREQUENCY].unwrap() - expected_hz).abs() < 0.003, "{rate_hz_per_s} at {index}: {values:?}");
+        }
     }
 }
 
@@ -108,17 +132,12 @@ fn a_sag_of_any_depth_shows_in_the_voltage_within_a_cycle_and_never_in_the_frequ
                 TAU * 60.0 * time_s,
             )
         });
-        for (index, values) in results.iter().enumerate().skip(170) {
+        for (index, values) in results.iter().enumerate().skip(290) {
             let voltage_v = values[3].unwrap();
-            if (562..960).contains(&index) {
+            if (564..960).contains(&index) {
                 assert!((voltage_v - ratio * VOLTAGE_V).abs() < 0.1, "{ratio} at {index}: {values:?}");
             }
-            match values[FREQUENCY] {
-                Ok(frequency_hz) => assert!((frequency_hz - 60.0).abs() < 0.002, "{ratio} at {index}: {values:?}"),
-                Err(fault) => {
-                    assert!(fault == Fault::NoFrequency && (480..1125).contains(&index), "{ratio} at {index}")
-                }
-            }
+            assert!((values[FREQUENCY].unwrap() - 60.0).abs() < 0.002, "{ratio} at {index}: {values:?}");
         }
     }
 }

@@ -134,10 +134,9 @@ fn each_fault_of_a_message_invalidates_its_channels_and_names_the_cause() {
 
 #[test]
 fn a_simulated_or_foreign_or_malformed_message_is_ignored() {
-    let cases: [(Edit<GoosePdu>, &str); 4] = [
+    let cases: [(Edit<GoosePdu>, &str); 3] = [
         (|message| message.simulation = true, "simulation flag"),
         (|message| message.gocb_ref += "2", "another gocbRef"),
-        (|message| message.st_num = 0, "outdated"),
         (
             |message| message.all_data[0] = (0..9).fold(Value::Boolean(true), |value, _| Value::Array(vec![value])),
             "malformed",
@@ -173,15 +172,15 @@ fn an_emergency_stop_of_one_message_reaches_three_periods_also_beside_an_invalid
 fn a_publisher_is_followed_through_a_wrap_and_through_restarts() {
     let mut fixture = Fixture::new(INVERTER);
     let cases = [
-        (0, u32::MAX, 5, 1000, 1.0),
-        (1, 1, 0, 1000, 2.0),
-        (2, 70, 0, 900, 3.0),
+        (0, u32::MAX, 5, 1000, Some(1.0)),
+        (1, 1, 0, 1000, Some(2.0)),
+        (2, 70, 0, 900, Some(3.0)),
         // A restart with a right clock, and then one with a clock at 0.
-        (3, 1, 0, 1001, 4.0),
-        (4, 9, 0, 1002, 5.0),
-        (5, 1, 0, 0, 5.0),
-        (6, 1, 1, 0, 5.0),
-        (104, 1, 2, 0, 8.0),
+        (3, 1, 0, 1001, Some(4.0)),
+        (4, 9, 0, 1002, Some(5.0)),
+        (5, 1, 0, 0, None),
+        (6, 1, 1, 0, None),
+        (104, 1, 2, 0, Some(8.0)),
     ];
     for ((time_ms, st_num, sq_num, seconds, expected), value) in cases.into_iter().zip(1_u8..) {
         fixture.now = time_ms * MILLISECOND;
@@ -189,7 +188,7 @@ fn a_publisher_is_followed_through_a_wrap_and_through_restarts() {
             (message.st_num, message.sq_num, message.t.seconds) = (st_num, sq_num, seconds);
             message.all_data[6] = Value::Float32(value.into());
         });
-        assert_eq!(fixture.read_status()[1], Some(expected), "{time_ms} ms");
+        assert_eq!(fixture.read_status()[1], expected, "{time_ms} ms");
     }
 }
 
@@ -226,11 +225,91 @@ fn an_alarm_that_no_step_has_consumed_is_sent_again_once_steps_run() {
 #[should_panic(expected = "a replay is valid")]
 fn known_issue_a_replay_of_two_messages_after_an_expiry_counts_as_a_restart() {
     let mut fixture = Fixture::new(INVERTER);
-    for (time_ms, sq_num) in [(0, 0), (1, 1), (2, 2), (500, 0), (501, 1)] {
-        fixture.now = time_ms * MILLISECOND;
-        fixture.send_state(|message| (message.st_num, message.sq_num) = (1, sq_num));
-    }
+    replay_first_messages(&mut fixture, 18);
     assert_eq!(fixture.read_status(), INVALID, "a replay is valid");
+}
+
+fn replay_first_messages(fixture: &mut Fixture, message_count: u32) {
+    for (time_ms, sq_num) in (0..message_count).map(|number| (number, number)).chain([(500, 0), (501, 1)]) {
+        fixture.now = Time::from(time_ms) * MILLISECOND;
+        fixture.send_state(|message| (message.st_num, message.sq_num) = (1, sq_num));
+        fixture.read_status();
+    }
+}
+
+#[test]
+fn a_replay_of_the_last_16_messages_is_no_restart() {
+    let mut fixture = Fixture::new(INVERTER);
+    replay_first_messages(&mut fixture, 16);
+    assert_eq!(fixture.read_status(), INVALID);
+}
+
+impl Fixture {
+    /// `position` has `stNum`, `sqNum` and the seconds of `t`.
+    fn send_position(&mut self, time_ms: Time, position: (u32, u32, u32), has_stop: bool) {
+        self.now = time_ms * MILLISECOND;
+        self.send_state(|message| {
+            (message.st_num, message.sq_num, message.t.seconds) = position;
+            message.all_data[4] = Value::Boolean(has_stop);
+        });
+    }
+
+    fn read_switches(&mut self) -> [Option<f32>; 4] {
+        [(); 4].map(|()| self.read_status()[0])
+    }
+}
+
+#[test]
+fn a_restart_without_a_clock_invalidates_the_values_and_delivers_each_stop() {
+    let mut fixture = Fixture::new(INVERTER);
+    fixture.send_position(0, (7, 3, 1000), false);
+    assert_eq!(fixture.read_status(), NORMAL);
+    for st_num in 1..=4 {
+        let has_stop = st_num % 2 == 0;
+        fixture.send_position(50 + Time::from(st_num), (st_num, 0, 2), has_stop);
+        let stop = has_stop.then_some(7.0);
+        assert_eq!(fixture.read_switches(), [stop, stop, stop, None], "st_num={st_num}");
+        assert!(fixture.describe_fault().contains("restarted without a clock"), "{}", fixture.describe_fault());
+    }
+    fixture.send_position(100, (5, 0, 2), false);
+    assert_eq!(fixture.read_status(), NORMAL);
+}
+
+#[test]
+fn a_message_that_another_has_just_overtaken_keeps_the_values_and_delivers_its_stop() {
+    let mut fixture = Fixture::new(INVERTER);
+    fixture.send_position(0, (1, 0, 1000), false);
+    fixture.send_position(10, (3, 0, 1002), false);
+    assert_eq!(fixture.read_status(), NORMAL);
+    fixture.send_position(11, (2, 0, 1001), true);
+    assert_eq!(fixture.read_switches(), [7.0, 7.0, 7.0, 3.0].map(Some));
+}
+
+#[test]
+fn two_publishers_with_one_identity_give_no_value_until_one_has_expired() {
+    for seed in 0..300 {
+        let (mut fixture, generator) = (Fixture::new(INVERTER), &mut fastrand::Rng::with_seed(seed));
+        let mut publishers = [1000, 2000].map(|seconds| {
+            let position = (generator.u32(1..4) * generator.u32(1..50), generator.u32(..9), seconds);
+            (position, generator.i64(3..50), generator.bool())
+        });
+        for time_ms in 0..1300 {
+            let running_count = if time_ms < 1000 { 2 } else { 1 };
+            for (position, interval_ms, changes_state) in &mut publishers[..running_count] {
+                if time_ms % *interval_ms == 0 {
+                    *position = if *changes_state {
+                        (position.0 + 1, 0, position.2 + 1)
+                    } else {
+                        (position.0, position.1 + 1, position.2)
+                    };
+                    fixture.send_position(time_ms, *position, false);
+                }
+            }
+            let status = fixture.read_status();
+            assert!(!(150..1000).contains(&time_ms) || status == INVALID, "seed={seed}, time_ms={time_ms}");
+            assert!(time_ms < 1200 || status == NORMAL, "seed={seed}, time_ms={time_ms}");
+        }
+    }
 }
 
 fn read_measurements(fixture: &mut Fixture) -> [Option<f32>; 4] {
@@ -245,6 +324,8 @@ fn create_running_merging_unit() -> Fixture {
     fixture.send_samples(4150, 4000, |_| {});
     assert_eq!(read_measurements(&mut fixture), [None; 4]);
     fixture.send_samples(50, 4000, |_| {});
+    assert_eq!(read_measurements(&mut fixture), [MEASUREMENTS[0], None, MEASUREMENTS[2], MEASUREMENTS[3]]);
+    fixture.send_samples(100, 4000, |_| {});
     assert_eq!(read_measurements(&mut fixture), MEASUREMENTS);
     fixture
 }

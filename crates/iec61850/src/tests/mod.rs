@@ -2,6 +2,7 @@
 
 mod accuracy;
 mod configuration;
+mod frequency;
 mod inputs;
 mod outputs;
 

@@ -108,6 +108,13 @@ fn a_check_reports_misses_at_the_end_a_silent_node_conflicts_and_another_clock()
 }
 
 #[test]
+fn a_check_counts_the_misses_before_the_first_setpoints() {
+    let misses = (0..10).map(|period| (0, period, 2001, SAFE));
+    let report = check_capture(misses.chain(list_messages(0, 10..30)).chain(list_messages(1, 10..30)));
+    assert_report(&report, &["Periods: 30. Missed: 10,", "Errors: 1"]);
+}
+
+#[test]
 fn the_scl_file_is_valid_and_describes_what_is_sent() {
     let edit_text =
         |text: String| text.replace("loop_count = 2", "loops = [\"0\", \"north-1\"]").replace("\"1\" =", "north-1 =");
