@@ -133,6 +133,28 @@ def test_a_command_lasts_as_long_as_its_connection_and_never_overrides_an_operat
         assert site.fetch_values(1) == [50, 8, 2]
 
 
+def test_a_setpoint_follows_the_rows_of_a_schedule_and_hides_no_fallback_trip(site: Site) -> None:
+    with ControlCentre(site, MAIN_PORT) as main:
+        start = datetime.datetime.now(datetime.UTC) - datetime.timedelta(seconds=1)
+        rows = [f"{start + datetime.timedelta(seconds=4 * index):%FT%TZ},{100 + index},0,run" for index in range(300)]
+        path = site.directory / "rows.csv"
+        path.write_text("\n".join(["time,active_power_kw,reactive_power_kvar,mode", *rows]))
+        site.run_command("schedule", "load", str(path), "--loop=site0/0")
+        values = ["active_power_kw=7", "reactive_power_kvar=8", "mode=run"]
+        fallback = "--fallback=active_power_kw=0,reactive_power_kvar=0,mode=trip"
+        assert main.send_command(0, "reactive_power_kvar", 50.0)
+        site.run_command("dispatch", "--loop=site0/1", *values, "--duration-ms=15000", fallback)
+        assert main.send_command(1, "reactive_power_kvar", 60.0)
+        first_power_kw = 100 + (datetime.datetime.now(datetime.UTC) - start).total_seconds() // 4
+
+        def has_later_row() -> bool:
+            values = site.fetch_values(0)
+            return values is not None and values[0] >= first_power_kw + 3 and values[1] == 50
+
+        wait_until(has_later_row, lambda: site.fetch_command(0))
+        wait_until(lambda: site.fetch_command(1)["is_tripped"], lambda: site.fetch_command(1))
+
+
 def test_a_command_outside_a_new_range_is_renewed_and_changed_with_its_clamped_value(site: Site) -> None:
     with ControlCentre(site, MAIN_PORT) as main:
         assert all(main.send_command(loop_id, "active_power_kw", 1500.0) for loop_id in [0, 1])

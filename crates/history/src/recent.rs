@@ -10,6 +10,7 @@ use quorumloop_configuration::parallel::map_in_parallel;
 use quorumloop_wire::{LoopId, NodeId, Period, Time, WEAK_QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
 /// Of a request: its loops times its columns.
@@ -87,19 +88,25 @@ pub fn fetch_agreed_samples(
         let replicas = configuration.cluster.find_shard(loop_id).into_iter().flat_map(|shard| &shard.replicas);
         replicas.for_each(|&node_id| loops_by_node.entry(node_id).or_default().push(loop_id));
     }
-    let responses = map_in_parallel(&Vec::from_iter(loops_by_node), THREAD_COUNT, |(node_id, loops)| {
+    let (configuration, column_names, (sender, responses)) = (configuration.clone(), column_names.to_vec(), channel());
+    let fetch_node_samples = move |(node_id, loops): &(NodeId, Vec<LoopId>)| {
         let (node, deadline) = (configuration.get_node(*node_id), Instant::now() + TIMEOUT);
         let fetch_samples = |loops: &[LoopId]| {
-            let request = RecentSamplesRequest { loops: loops.into(), column_names: column_names.into() };
+            let request = RecentSamplesRequest { loops: loops.into(), column_names: column_names.clone() };
             let get_timeout = || deadline.saturating_duration_since(Instant::now());
-            let send = || send_request(configuration, node, &request, get_timeout());
+            let send = || send_request(&configuration, node, &request, get_timeout());
             let response = repeat_call_while_busy(get_timeout(), send).ok()?;
             Some(request.loops.into_iter().zip(response))
         };
-        Vec::from_iter(loops.chunks((VALUE_COUNT_MAX / column_names.len()).max(1)).map_while(fetch_samples).flatten())
-    });
+        let chunks = loops.chunks((VALUE_COUNT_MAX / column_names.len()).max(1));
+        _ = sender.send(Vec::from_iter(chunks.map_while(fetch_samples).flatten()));
+    };
+    // The thread is not joined: a name lookup can outlast `TIMEOUT`, and the other replicas' samples would age meanwhile.
+    let requests = Vec::from_iter(loops_by_node);
+    _ = std::thread::Builder::new().spawn(move || map_in_parallel(&requests, THREAD_COUNT, fetch_node_samples));
+    let responses = std::iter::from_fn(|| responses.recv_timeout(TIMEOUT).ok());
     let mut claims = BTreeMap::<_, Vec<_>>::new();
-    responses.into_iter().flatten().for_each(|(loop_id, samples)| claims.entry(loop_id).or_default().push(samples));
+    responses.flatten().for_each(|(loop_id, samples)| claims.entry(loop_id).or_default().push(samples));
     loops.iter().map(|loop_id| find_agreed_sample(claims.get(loop_id)?)).collect()
 }
 

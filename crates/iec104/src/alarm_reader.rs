@@ -53,12 +53,13 @@ impl<'a> AlarmSource<'a> {
     pub fn find_value(&self, loop_id: LoopId, alarm: Alarm) -> Option<bool> {
         let shard = self.configuration.cluster.find_shard(loop_id)?;
         let index = self.status.loops.binary_search_by_key(&loop_id, |status| status.id).ok()?;
-        let (device, LoopStatus { state, command_index, .. }) = (shard.get_device(loop_id), &self.status.loops[index]);
+        let (device, LoopStatus { is_uncontrolled, command_index, .. }) =
+            (shard.get_device(loop_id), &self.status.loops[index]);
         let commands = command_index.map(|index| &self.status.commands[index].commands);
         let is_raised = match alarm {
             Alarm::Tripped => self.status.tripped_loops.binary_search(&loop_id).is_ok(),
             Alarm::OperatorTrip => commands.is_some_and(|commands| commands.is_tripped),
-            Alarm::Uncontrolled => matches!(&**state, "stalled" | "failing" | "uncontrolled"),
+            Alarm::Uncontrolled => *is_uncontrolled,
             Alarm::NodeFault => {
                 device.get_nodes().chain(shard.replicas.iter().copied()).any(|id| self.faulty_nodes.contains(&id))
             }

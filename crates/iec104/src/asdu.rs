@@ -190,9 +190,11 @@ pub fn encode_time_tag(time: Time, is_valid: bool, zone: &TimeZone) -> TimeTag {
     ]
 }
 
-/// Returns the times that `tag` can mean, which differ in an hour that the clocks repeat. `None` is an invalid tag.
+/// Returns the times that `tag` can mean, which differ in an hour that the clocks repeat, unless it has the summer time bit. Some
+/// clients never set that. `None` is an invalid tag.
 pub fn decode_time_tag(tag: TimeTag, zone: &TimeZone) -> Option<[Time; 2]> {
     let [low, high, minute, hour, day, month, year] = tag;
+    let is_summer_time = hour & 0x80 != 0;
     let millisecond = u16::from_le_bytes([low, high]);
     let [month, day, hour, minute] = [month & 0x0f, day & 0x1f, hour & 0x1f, minute & 0xbf].map(|field| field as i8);
     let (year, second) = (2000 + i16::from(year & 0x7f), (millisecond / 1000) as i8);
@@ -200,5 +202,6 @@ pub fn decode_time_tag(tag: TimeTag, zone: &TimeZone) -> Option<[Time; 2]> {
     let local =
         DateTime::new(year, month, day, hour, minute, second, i32::from(millisecond % 1000) * 1_000_000).ok()?;
     let ambiguous = zone.to_ambiguous_timestamp(local);
-    Some([ambiguous.earlier().ok()?, ambiguous.later().ok()?].map(|timestamp| timestamp.as_nanosecond() as Time))
+    let latest = if is_summer_time { ambiguous.earlier() } else { ambiguous.later() };
+    Some([ambiguous.earlier().ok()?, latest.ok()?].map(|timestamp| timestamp.as_nanosecond() as Time))
 }

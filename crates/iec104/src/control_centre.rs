@@ -41,8 +41,8 @@ pub struct ControlCentre {
     /// By point: it is in `changed_measurements`.
     is_queued: Vec<bool>,
     interrogation: Option<Interrogation>,
-    /// It has been sent the end of initialization.
-    is_initialized: bool,
+    /// It has been sent the end of initialization, on a connection that has acknowledged that or still can.
+    pub is_initialized: bool,
     pub dropped_event_count: usize,
 }
 

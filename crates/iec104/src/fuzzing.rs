@@ -87,11 +87,11 @@ pub fn fuzz_station(mut input: &[u8]) -> usize {
             }
             4 => batches.pop().into_iter().for_each(|batch| {
                 let outcome = if size & 1 == 0 { Outcome::InEffect { period: 1 } } else { Outcome::Expired };
-                station.finish_batch(&batch, &vec![outcome; batch.jobs.len()], now)
+                station.finish_batch(&batch, &vec![outcome.into(); batch.jobs.len()], now)
             }),
             _ => peer.send_asdu(station, take_bytes(), now),
         }
-        for batch in station.take_batches(now) {
+        for batch in station.take_batches(&[Some(0), Some(1)], now) {
             for order in batch.jobs.iter().filter_map(|job| job.order.as_ref()) {
                 let (request, offset) = (&order.request, if order.value.is_some() { 1 } else { 2 });
                 assert!(order.centre_index == 0 && order.value.is_none_or(f32::is_finite), "{order:?}");

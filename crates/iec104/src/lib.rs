@@ -13,6 +13,7 @@ mod example;
 pub mod fuzzing;
 mod link;
 mod measurement_reader;
+mod merging;
 mod point_list;
 mod point_table;
 mod server;

@@ -54,6 +54,7 @@ enum Transfer {
 pub enum Indication {
     Asdu(Vec<u8>),
     Started,
+    Stopped,
     /// A frame that concerns only the link.
     Control,
 }
@@ -170,6 +171,7 @@ impl Link {
             [STOPDT_ACT, 0, 0, 0] => {
                 self.transfer = Transfer::Stopping;
                 self.acknowledge_frames();
+                indication = Indication::Stopped;
             }
             [TESTFR_ACT, 0, 0, 0] => self.push_u_frame(TESTFR_CON),
             [TESTFR_CON, 0, 0, 0] => self.test_sent_at = None,

@@ -1,7 +1,7 @@
 //! The sockets and threads. One thread serves all connections, and never waits for a node.
 
 use crate::alarm_reader::fetch_alarm_updates;
-use crate::command_queue::{Batch, ConnectionId};
+use crate::command_queue::{Batch, ConnectionId, JobResult};
 use crate::deployment::Deployment;
 use crate::dispatcher::dispatch_batch;
 use crate::measurement_reader::MeasurementReader;
@@ -42,7 +42,7 @@ type SharedDeployment = Arc<Mutex<Arc<Deployment>>>;
 
 enum Message {
     Updates(Vec<Update>),
-    Outcomes(Arc<Batch>, Vec<Outcome>),
+    Results(Arc<Batch>, Vec<JobResult>),
 }
 
 struct Server {
@@ -120,12 +120,12 @@ impl Server {
         let (deployment, key, sender) = (self.deployment.lock().clone(), self.key.clone(), self.sender.clone());
         let thread_batch = batch.clone();
         let result = Builder::new().name("dispatch".into()).spawn(move || {
-            let outcomes = dispatch_batch(&deployment, &key, &thread_batch);
-            _ = sender.send(Message::Outcomes(thread_batch, outcomes));
+            let results = dispatch_batch(&deployment, &key, &thread_batch);
+            _ = sender.send(Message::Results(thread_batch, results));
         });
         if let Err(error) = result {
             let outcome = Outcome::Refused { replies: vec![format!("cannot start a thread: {error}")] };
-            self.station.finish_batch(&batch, &vec![outcome; batch.jobs.len()], now);
+            self.station.finish_batch(&batch, &vec![outcome.into(); batch.jobs.len()], now);
         }
     }
 
@@ -138,10 +138,13 @@ impl Server {
             for message in self.messages.try_iter() {
                 match message {
                     Message::Updates(updates) => updates.into_iter().for_each(|it| self.station.store_update(it, now)),
-                    Message::Outcomes(batch, outcomes) => self.station.finish_batch(&batch, &outcomes, now),
+                    Message::Results(batch, results) => self.station.finish_batch(&batch, &results, now),
                 }
             }
-            self.station.take_batches(now).into_iter().for_each(|batch| self.start_batch(batch.into(), now));
+            let deployment = self.deployment.lock().clone();
+            for batch in self.station.take_batches(&deployment.shard_ids, now) {
+                self.start_batch(batch.into(), now);
+            }
             self.station.send_frames(now);
             self.write_streams(now);
         }
@@ -216,16 +219,21 @@ pub fn run_gateway(
     while !threads.iter().any(JoinHandle::is_finished) {
         sleep(FILE_CHECK_INTERVAL);
         let Some(text) = read_text(&path).ok().filter(|text| Some(text) != settled_text.as_ref()) else { continue };
-        match read_configuration().map_err(|error| format!("{error:#}")) {
-            Ok(configuration) => {
-                // It has another text while the nodes run an earlier generation.
-                settled_text = (configuration.text == text).then_some(text);
-                // An edit keeps the generation until it is applied.
-                let generation = configuration.plan.generation;
-                if generation != deployment.lock().configuration.plan.generation {
+        let current = deployment.lock().clone();
+        // It has another text while the nodes run an earlier generation.
+        let follow_revision = |revision: Configuration| Ok((revision.text == text, current.follow_revision(revision)?));
+        match read_configuration().and_then(follow_revision).map_err(|error| format!("{error:#}")) {
+            Ok((is_settled, revised)) => {
+                settled_text = is_settled.then_some(text);
+                let list_keys =
+                    |it: &Deployment| Vec::from_iter(it.configuration.nodes.iter().map(|node| node.public_key));
+                let generation = revised.configuration.plan.generation;
+                if generation != current.configuration.plan.generation {
                     tracing::info!("using generation {generation} of the configuration");
-                    *deployment.lock() = Deployment::new(settings.clone(), configuration).into();
+                } else if list_keys(&revised) != list_keys(&current) {
+                    tracing::info!("using the nodes' new keys and addresses");
                 }
+                *deployment.lock() = revised.into();
             }
             Err(error) if error == last_error => {}
             Err(error) => {

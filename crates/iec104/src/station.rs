@@ -3,14 +3,13 @@
 use crate::asdu::{
     BROADCAST_ADDRESS, Body, Cause, Operation, Request, STATION_INTERROGATION, TimeTag, decode_time_tag,
 };
-use crate::command_queue::{Batch, CommandQueue, ConnectionId, Order, WAITING_COUNT_MAX};
+use crate::command_queue::{Batch, CommandQueue, ConnectionId, JobResult, Order, WAITING_COUNT_MAX};
 use crate::control_centre::{ControlCentre, Event, encode_events};
 use crate::link::{Indication, Link};
 use crate::point_table::{PointTable, Update};
 use crate::settings::{Settings, SignalKind};
 use anyhow::{Context, Result, anyhow, ensure};
-use quorumloop_client::dispatch::Outcome;
-use quorumloop_wire::Time;
+use quorumloop_wire::{ShardId, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -42,9 +41,13 @@ enum Answer {
 struct Connection {
     centre_index: usize,
     link: Link,
+    /// A request is answered only until its connection is stopped, since the peer would match a later answer to a later request.
     answers: VecDeque<Answer>,
+    stop_count: u64,
     /// For each I-frame that the peer has not acknowledged.
     sent_events: VecDeque<Vec<Event>>,
+    /// Which of those is the end of initialization.
+    initialization_index: Option<usize>,
 }
 
 pub struct Station {
@@ -59,12 +62,25 @@ pub struct Station {
     log_window: (Instant, usize),
 }
 
+fn is_answerable(connections: &BTreeMap<ConnectionId, Connection>, order: &Order) -> bool {
+    connections.get(&order.connection_id).is_some_and(|connection| connection.stop_count == order.stop_count)
+}
+
 impl Connection {
     fn forget_acknowledged_events(&mut self) {
-        self.sent_events.drain(..self.sent_events.len() - self.link.count_outstanding_frames());
+        let count = self.sent_events.len() - self.link.count_outstanding_frames();
+        self.sent_events.drain(..count);
+        self.initialization_index = self.initialization_index.and_then(|index| index.checked_sub(count));
     }
 
     fn send_asdus(&mut self, settings: &Settings, centre: &mut ControlCentre, points: &PointTable, now: Instant) {
+        if self.link.can_send()
+            && let Some(bytes) = centre.take_initialization(settings)
+        {
+            self.link.send_asdu(&bytes, now);
+            self.initialization_index = Some(self.sent_events.len());
+            self.sent_events.push_back(Vec::new());
+        }
         while self.link.can_send() {
             let is_ready = |answer: &mut Answer| matches!(answer, Answer::Encoded(_)) || !centre.has_alarm_events();
             let (bytes, events) = match self.answers.pop_front_if(is_ready) {
@@ -126,7 +142,14 @@ impl Station {
         }
         let link = Link::new(self.settings.link, now.instant);
         self.last_connection_id += 1;
-        let connection = Connection { centre_index, link, answers: VecDeque::new(), sent_events: VecDeque::new() };
+        let connection = Connection {
+            centre_index,
+            link,
+            answers: VecDeque::new(),
+            stop_count: 0,
+            sent_events: VecDeque::new(),
+            initialization_index: None,
+        };
         self.connections.insert(self.last_connection_id, connection);
         self.last_connection_id
     }
@@ -134,8 +157,9 @@ impl Station {
     pub fn close_connection(&mut self, id: ConnectionId, reason: &anyhow::Error, now: Now) {
         let Some(mut connection) = self.connections.remove(&id) else { return };
         connection.forget_acknowledged_events();
-        self.centres[connection.centre_index]
-            .restore_events(&self.settings, connection.sent_events.into_iter().flatten());
+        let centre = &mut self.centres[connection.centre_index];
+        centre.restore_events(&self.settings, connection.sent_events.into_iter().flatten());
+        centre.is_initialized &= connection.initialization_index.is_none();
         self.log_centre_notice(connection.centre_index, now, format_args!("connection {id} is closed: {reason:#}"));
     }
 
@@ -163,6 +187,10 @@ impl Station {
             );
             match indication {
                 Indication::Started => self.start_transfer(id, centre_index, now),
+                Indication::Stopped => {
+                    connection.answers.clear();
+                    connection.stop_count += 1;
+                }
                 Indication::Asdu(bytes) => {
                     let answer = self.answer_request((id, centre_index), Request::decode(bytes)?, now);
                     self.queue_answers(id, answer);
@@ -189,9 +217,7 @@ impl Station {
         }
         let centre = &mut self.centres[centre_index];
         centre.cancel_interrogation();
-        let (initialization, dropped_count) =
-            (centre.take_initialization(&self.settings), std::mem::take(&mut centre.dropped_event_count));
-        self.queue_answers(id, initialization.map(Answer::Encoded));
+        let dropped_count = std::mem::take(&mut centre.dropped_event_count);
         self.log_centre_notice(centre_index, now, format_args!("connection {id} is started"));
         if dropped_count > 0 {
             self.log_centre_notice(
@@ -242,6 +268,7 @@ impl Station {
                 let order = Order {
                     centre_index,
                     connection_id: id,
+                    stop_count: self.connections[&id].stop_count,
                     point_index,
                     value,
                     request: request.clone(),
@@ -306,6 +333,9 @@ impl Station {
     }
 
     fn confirm_order(&mut self, order: &Order, is_positive: bool) {
+        if !is_answerable(&self.connections, order) {
+            return;
+        }
         let causes =
             [Cause::ActivationConfirmation].into_iter().chain(is_positive.then_some(Cause::ActivationTermination));
         self.queue_answers(
@@ -314,30 +344,35 @@ impl Station {
         );
     }
 
-    /// Each batch must be passed to [`Self::finish_batch`].
-    pub fn take_batches(&mut self, now: Now) -> Vec<Batch> {
-        let is_started = |id| self.connections.get(&id).is_some_and(|connection| connection.link.is_started());
-        for order in self.commands.take_outdated_orders(now.instant, is_started) {
+    /// Each batch must be passed to [`Self::finish_batch`]. `shard_ids` is by loop.
+    pub fn take_batches(&mut self, shard_ids: &[Option<ShardId>], now: Now) -> Vec<Batch> {
+        for order in self.commands.take_outdated_orders(now.instant, |order| is_answerable(&self.connections, order)) {
             let name = self.settings.describe_point(order.point_index);
             let text = format_args!("{name} is refused: it has waited too long, or its connection has ended");
             self.log_centre_notice(order.centre_index, now, text);
             self.confirm_order(&order, false);
         }
         let is_connected = |index| self.connections.values().any(|it| it.centre_index == index && it.link.is_started());
-        self.commands.take_batches(now.instant, is_connected)
+        let connection_flags = Vec::from_iter((0..self.centres.len()).map(is_connected));
+        self.commands.take_batches(now.instant, shard_ids, &connection_flags)
     }
 
-    /// `outcomes` has one entry per job.
-    pub fn finish_batch(&mut self, batch: &Batch, outcomes: &[Outcome], now: Now) {
-        self.commands.finish_batch(batch, outcomes, now.instant);
-        for (job, outcome) in batch.jobs.iter().zip(outcomes) {
+    /// `results` has one entry per job.
+    pub fn finish_batch(&mut self, batch: &Batch, results: &[JobResult], now: Now) {
+        self.commands.finish_batch(batch, results, now.instant, |order| is_answerable(&self.connections, order));
+        for (job, JobResult { outcome, .. }) in batch.jobs.iter().zip(results) {
             if let Some(order) = &job.order {
                 let (centre, point) = (
                     &self.settings.control_centres[order.centre_index].name,
                     self.settings.describe_point(order.point_index),
                 );
                 let value = order.value.map(|value| format!("={value}")).unwrap_or_default();
-                tracing::info!("control centre {centre:?}: {point}{value}: {outcome:?}");
+                let note = if is_answerable(&self.connections, order) {
+                    ""
+                } else {
+                    "; its connection has been stopped, so it is neither confirmed nor renewed"
+                };
+                tracing::info!("control centre {centre:?}: {point}{value}: {outcome:?}{note}");
                 self.confirm_order(order, outcome.is_confirmed());
             } else if !outcome.is_confirmed() {
                 let name = self.settings.loops[job.loop_index].name.clone();

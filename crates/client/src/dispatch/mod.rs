@@ -5,6 +5,7 @@
 //! correct replica, so the workers verify no signature. The client then reads the outcome from the state.
 
 mod clock;
+mod derivation;
 mod description;
 mod messages;
 mod outcome;
@@ -18,6 +19,7 @@ mod targets;
 mod tracker;
 
 pub use clock::{LoopClocks, read_period};
+pub use derivation::{Derivation, DerivationFunction, DerivedRequest};
 pub(crate) use description::{describe_action, format_values};
 pub use outcome::{DispatchResult, Outcome};
 pub use quorumloop_configuration::RunningController;
@@ -30,7 +32,6 @@ pub use session::{
 };
 pub(crate) use states::LoopStates;
 pub use targets::describe_loops;
-pub use tracker::ValueFunction;
 
 use quorumloop_wire::Time;
 use std::time::Duration;

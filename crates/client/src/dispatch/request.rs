@@ -147,7 +147,7 @@ impl SigningTime {
         (to_time(duration) as u64).div_ceil(self.timing.period_ns as u64) as Period
     }
 
-    fn get_period_after(&self, delay: Duration) -> Period {
+    pub fn get_period_after(&self, delay: Duration) -> Period {
         self.timing.get_period(self.loop_time).saturating_add(self.count_periods(delay).max(DELAY_PERIOD_COUNT_MIN))
     }
 

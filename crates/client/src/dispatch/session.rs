@@ -2,9 +2,10 @@
 //! calling thread creates the attempts and waits for their outcomes.
 
 use super::clock::{HostTime, find_shard};
+use super::derivation::DerivedRequest;
 use super::messages::{BATCH_SIZE_MAX, EncodedView, ReadRequest, Submission, SubmitRequest, get_signed_bytes};
 use super::request::SigningTime;
-use super::tracker::{Failure, Tracker, ValueFunction};
+use super::tracker::{Failure, Tracker};
 use super::{BATCHING_TIMEOUT, DispatchResult, LoopClocks, Outcome, REQUEST_TIMEOUT, Request, RunningController};
 use anyhow::{Result, ensure};
 use parking_lot::{Condvar, Mutex};
@@ -95,26 +96,24 @@ pub fn dispatch_delayed_commands(
     run_session(configuration, key, requests, issued_at, Vec::new())
 }
 
-/// Sends `command` to each of `loops`, with the values that its function computes, which must not latch. The function is called
-/// again if another command comes first.
+/// Sends each of `loops` the command that its request derives from the loop's state.
 pub fn dispatch_derived_commands(
     configuration: &Configuration,
     key: &SecretKey,
-    command: &super::Command,
-    loops: Vec<(LoopId, ValueFunction)>,
+    loops: Vec<(LoopId, DerivedRequest)>,
 ) -> Result<DispatchReport> {
-    let create_request = |(loop_id, function)| ((loop_id, Request::Command(command.clone())), function);
-    let (requests, value_functions) = loops.into_iter().map(create_request).unzip();
-    run_session(configuration, key, requests, None, value_functions)
+    let create_request = |(loop_id, derived)| ((loop_id, Request::Command(Default::default())), derived);
+    let (requests, derived_requests) = loops.into_iter().map(create_request).unzip();
+    run_session(configuration, key, requests, None, derived_requests)
 }
 
-/// `value_functions` is empty, or has one per request.
+/// `derived_requests` is empty, or has one per request.
 fn run_session(
     configuration: &Configuration,
     key: &SecretKey,
     requests: Vec<(LoopId, Request)>,
     issued_at: Option<Time>,
-    value_functions: Vec<ValueFunction>,
+    derived_requests: Vec<DerivedRequest>,
 ) -> Result<DispatchReport> {
     let (started_at, cluster, public_key) = (Instant::now(), &configuration.cluster, key.derive_public_key());
     let loop_ids = Vec::from_iter(requests.iter().map(|request| request.0));
@@ -151,7 +150,7 @@ fn run_session(
         (tracker.latching_flags, tracker.issued_at) = (latching_flags, issued_at);
         trackers.push(tracker);
     }
-    trackers.iter_mut().zip(value_functions).for_each(|(tracker, function)| tracker.value_function = Some(function));
+    trackers.iter_mut().zip(derived_requests).for_each(|(tracker, derived)| tracker.derived_request = Some(derived));
     let clocks = LoopClocks::new(configuration);
     let session = Arc::new(Session {
         configuration: clocks.configuration.clone(),

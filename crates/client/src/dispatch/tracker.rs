@@ -4,15 +4,16 @@
 //! step has. So a request takes effect at most once. An outcome is final only if no power loss and no replay can change it.
 
 use super::clock::CONFIRMATION_PERIOD_COUNT;
+use super::derivation::{Derivation, DerivedRequest};
 use super::messages::{LoopView, Refusal, find_shared_view};
 use super::request::{self, Activation, Plan, Request, SigningTime};
-use super::{BATCHING_TIMEOUT, BUSY_TIMEOUT, DispatchResult, Outcome, REQUEST_TIMEOUT, to_duration};
+use super::{BATCHING_TIMEOUT, BUSY_TIMEOUT, DispatchResult, Outcome, REQUEST_TIMEOUT, to_duration, to_time};
 use quorumloop_configuration::management::LOOKUP_TIMEOUT;
+use quorumloop_controller::LoopTime;
 use quorumloop_controller::commands::{
-    self, Action, Command, CommandState, Effect, Entry, RANDOM_ID_BIT_COUNT, SequenceRule, SignerId, StepTime, Verdict,
+    self, Action, Command, CommandState, Effect, RANDOM_ID_BIT_COUNT, SequenceRule, SignerId, StepTime, Verdict,
     count_valid_periods,
 };
-use quorumloop_controller::{CommandValues, LoopTime};
 use quorumloop_engine::Timing;
 use quorumloop_wire::{Period, QUORUM_SIZE, REPLICA_COUNT, Time, WEAK_QUORUM_SIZE};
 use std::time::{Duration, Instant};
@@ -120,9 +121,6 @@ struct Attempt {
     denial_deadline: Option<Instant>,
 }
 
-/// Computes a command's values from the state that it replaces, at the time of its start. An error refuses the command.
-pub type ValueFunction = Box<dyn Fn(&CommandState, &LoopTime) -> anyhow::Result<CommandValues> + Send>;
-
 /// One request on its way.
 pub(super) struct Tracker {
     request: Request,
@@ -134,7 +132,9 @@ pub(super) struct Tracker {
     /// On this host's clock, if the request may have waited for its site since then.
     pub issued_at: Option<Time>,
     /// It gives each attempt its values.
-    pub value_function: Option<ValueFunction>,
+    pub derived_request: Option<DerivedRequest>,
+    /// Of the last [`Derivation`].
+    is_renewal: bool,
     /// The last state that was read has a command or a schedule with the request's values.
     has_equal_command: bool,
     /// The replicas have corrected `latching_flags`.
@@ -171,7 +171,8 @@ impl Tracker {
             id,
             latching_flags: [false; 2],
             issued_at: None,
-            value_function: None,
+            derived_request: None,
+            is_renewal: false,
             has_equal_command: false,
             has_reported_flags: false,
             sequence: None,
@@ -348,26 +349,34 @@ impl Tracker {
         self.is_trip() || matches!(self.request, Reset | SetTime { .. } | CancelPending | KeepProgram { .. })
     }
 
-    /// Calls the value function, if there is one, with `state` as the attempt's first step will have it. Returns the last period
-    /// in which those values hold, since a start, an expiry or a row changes the values in force but not the state's version.
+    /// Derives the request's values, if it has a function for that, from `state` as the attempt's first step will have it. Returns
+    /// the last period in which those values hold, since a start, an expiry or a row changes the values in force but not the
+    /// state's version. Returns `None` if the attempt must wait.
     fn derive_values(
         &mut self,
         mut state: CommandState,
         mut loop_time: LoopTime,
         time: &SigningTime,
-    ) -> anyhow::Result<Period> {
-        let Some(compute_values) = &self.value_function else { return Ok(Period::MAX) };
-        let (offset, period_ns) = (loop_time.find_offset(), self.timing.period_ns);
-        let first_period = self.request.plan_attempt(time, offset, self.latching_flags, self.sequence).first_period;
+    ) -> anyhow::Result<Option<Period>> {
+        let (Some(derived), Request::Command(command)) = (&self.derived_request, &mut self.request) else {
+            return Ok(Some(Period::MAX));
+        };
+        let Some(first_period) = derived.select_first_period(time) else { return Ok(None) };
+        let step @ StepTime { period_ns, .. } = StepTime { period: first_period, period_ns: self.timing.period_ns };
         loop_time.advance(first_period, period_ns, false);
-        state.advance_to(&loop_time, StepTime { period: first_period, period_ns });
-        if let Request::Command(command) = &mut self.request {
-            command.values = compute_values(&state, &loop_time)?;
-        }
+        state.advance_to(&loop_time, step);
+        let Some(Derivation { values, duration, is_renewal }) = (derived.derive_command)(&state, &loop_time, step)?
+        else {
+            return Ok(None);
+        };
+        (command.values, command.duration, self.is_renewal) = (values, Some(duration), is_renewal);
+        command.activation = Activation::Period(first_period);
         let (start, schedule) = (loop_time.get_interval().earliest, state.schedule.as_ref());
         let row_start = schedule.filter(|_| state.started.is_empty()).and_then(|it| it.window.find_next_start(start));
-        let change = state.find_next_change().into_iter().chain(row_start).min().filter(|_| offset.is_some());
-        Ok(change.map_or(Period::MAX, |change| first_period + (change - start - 1) / period_ns))
+        let change = state.find_next_change().into_iter().chain(row_start).min();
+        let change_delay = change.filter(|_| loop_time.find_offset().is_some()).map(|change| change - start);
+        let validity = change_delay.unwrap_or(Time::MAX).min(to_time(duration));
+        Ok(Some(first_period + (validity - 1) / period_ns))
     }
 
     /// Creates the next attempt for the state of [`Self::find_base`], or ends the request if that state refuses it.
@@ -376,7 +385,8 @@ impl Tracker {
         let base = self.find_base(time.now).filter(|base| !self.is_waiting_for_loop(base.period, time));
         let Some(LoopView { certified: mut state, time: mut loop_time, .. }) = base.cloned() else { return };
         let last_period = match self.derive_values(state.clone(), loop_time, time) {
-            Ok(last_period) => last_period,
+            Ok(Some(last_period)) => last_period,
+            Ok(None) => return,
             Err(error) => return self.finish(Outcome::Refused { replies: vec![format!("{error:#}")] }),
         };
         // A tripped loop takes only latching values, and the replicas say so if these are none.
@@ -390,11 +400,7 @@ impl Tracker {
         self.requested_period = requested_start.map(|(period, _)| period);
         let mut start_period = first_period;
         if let Action::Set(setting) = &mut action {
-            let is_renewed = |entry: &Entry| (entry.signer, &entry.target) == (signer, &setting.target);
-            if self.value_function.is_some()
-                && setting.sequence_rule == SequenceRule::Label
-                && first_state.started.first().is_some_and(is_renewed)
-            {
+            if self.is_renewal {
                 setting.sequence_rule = SequenceRule::Renewal;
             }
             self.sequence = Some(setting.sequence);

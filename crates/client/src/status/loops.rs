@@ -9,10 +9,11 @@ use std::collections::{BTreeMap, HashMap};
 
 const TRIPPED: &str = "tripped";
 const STALLED: &str = "stalled";
+const FAILING: &str = "failing";
 const UNCONTROLLED: &str = "uncontrolled";
 const UNKNOWN: &str = "unknown";
 /// The states that need an operator, the most urgent first.
-const FAULT_STATES: [&str; 5] = [TRIPPED, STALLED, "failing", UNCONTROLLED, UNKNOWN];
+const FAULT_STATES: [&str; 5] = [TRIPPED, STALLED, FAILING, UNCONTROLLED, UNKNOWN];
 
 #[derive(Clone, Debug, Serialize)]
 pub struct LoopStatus {
@@ -21,6 +22,9 @@ pub struct LoopStatus {
     pub name: String,
     /// One of [`FAULT_STATES`], `resuming` for up to a second after a trip, `controlled` without a sample, or a word of the controller.
     pub state: String,
+    /// The equipment gets no agreed setpoints, which `state` does not show beside a trip.
+    #[serde(skip)]
+    pub is_uncontrolled: bool,
     /// By column, up to a second old. A stale reading has no entry.
     pub values: BTreeMap<String, f32>,
     /// The seconds that remain of a running delay before the controller ends its trip.
@@ -72,9 +76,10 @@ pub fn list_loops(
         let actuators = site.get_actuators().filter_map(find_report);
         let is_controlled = actuators.map(|report| report.uncontrolled_loops.binary_search(&loop_id).is_err()).max();
         let is_tripped = tripped_loops.binary_search(&loop_id).is_ok();
+        let is_stalled = stalled_loops.binary_search(&loop_id).is_ok();
         let state = match (sample.map(|sample| &*sample.state), is_controlled) {
             _ if is_tripped => TRIPPED,
-            _ if stalled_loops.binary_search(&loop_id).is_ok() => STALLED,
+            _ if is_stalled => STALLED,
             (Some(TRIPPED), Some(true)) => "resuming",
             (Some(state), _) if FAULT_STATES.contains(&state) => state,
             (_, Some(false)) => UNCONTROLLED,
@@ -82,6 +87,8 @@ pub fn list_loops(
             (None, Some(true)) => "controlled",
             (_, None) => UNKNOWN,
         };
+        let has_fault_sample = sample.is_some_and(|sample| [STALLED, FAILING, UNCONTROLLED].contains(&&*sample.state));
+        let is_uncontrolled = is_stalled || has_fault_sample || is_controlled == Some(false);
         let columns = columns.unwrap_or_default();
         let new_columns = Vec::from_iter(columns.iter().filter(|column| !all_columns.contains(*column)).cloned());
         all_columns.extend(new_columns);
@@ -90,6 +97,7 @@ pub fn list_loops(
             id: loop_id,
             name: configuration.get_loop_name(loop_id).to_string(),
             state: state.into(),
+            is_uncontrolled,
             values: values.filter_map(|(column, &value)| Some((column.name.clone(), value?))).collect(),
             reconnection_s: sample.and_then(|sample| sample.reconnection_s).filter(|_| state == TRIPPED),
             command_index: command_indexes.get(&loop_id).copied(),

@@ -137,3 +137,57 @@ fn a_lost_connection_drops_its_waiting_setpoints_but_no_trip() {
     fixture.drop_connection(id);
     assert_eq!(Vec::from_iter(fixture.take_batches().iter().map(|batch| batch.kind)), [JobKind::Trip]);
 }
+
+#[test]
+fn jobs_without_an_answer_delay_no_trip_and_no_other_shard() {
+    let loops = Vec::from_iter((0..6).map(|index| format!("\"site0/{index}\" = {}", 100 + 10 * index))).join(", ");
+    let text = SETTINGS.replace(r#""site0/0" = 100, "site0/1" = 200"#, &loops);
+    for (request, is_trip) in [(encode_request(45, 6, TRIP, &[1]), true), (encode_setpoint(POWER_SETPOINT, 5.0), false)]
+    {
+        let mut fixture = Fixture::with_settings(&text);
+        fixture.shard_ids = [0, 0, 0, 0, 1, 1].map(Some).into();
+        let id = fixture.connect_centre(MAIN);
+        let send_request = |fixture: &mut Fixture, loop_index: u8| {
+            fixture.send_asdu(id, &[&request[..6], &[request[6] + 10 * loop_index], &request[7..]].concat());
+        };
+        for loop_index in 0..3 {
+            send_request(&mut fixture, loop_index);
+            assert_eq!(fixture.take_batches().len(), usize::from(is_trip || loop_index < 2));
+        }
+        (3..6).for_each(|loop_index| send_request(&mut fixture, loop_index));
+        let list_loops = |batch: &Batch| Vec::from_iter(batch.jobs.iter().map(|job| job.loop_index));
+        let expected: &[&[usize]] = if is_trip { &[&[3], &[4, 5]] } else { &[&[4, 5]] };
+        assert_eq!(Vec::from_iter(fixture.take_batches().iter().map(list_loops)), expected);
+    }
+}
+
+#[test]
+fn a_trip_behind_its_loops_running_trip_is_not_dropped() {
+    let mut fixture = Fixture::new();
+    let id = fixture.connect_centre(MAIN);
+    (0..2).for_each(|_| fixture.send_asdu(id, &encode_request(45, 6, TRIP, &[1])));
+    let batch = fixture.take_batches().remove(0);
+    fixture.advance_time(13_000);
+    assert!(fixture.take_batches().is_empty());
+    fixture.station.finish_batch(&batch, &[UNCONFIRMED.into()], fixture.now);
+    assert_eq!(fixture.finish_jobs(&IN_EFFECT), 1);
+}
+
+#[test]
+fn a_setpoint_from_before_a_stop_is_neither_answered_nor_renewed_after_the_next_start() {
+    for ends_while_stopped in [true, false] {
+        let mut fixture = Fixture::new();
+        let id = fixture.connect_centre(MAIN);
+        fixture.send_asdu(id, &encode_setpoint(POWER_SETPOINT, 5.0));
+        let batch = fixture.take_batches().remove(0);
+        fixture.send_frame(id, &STOPDT_ACT);
+        if !ends_while_stopped {
+            fixture.send_frame(id, &STARTDT_ACT);
+        }
+        fixture.station.finish_batch(&batch, &[IN_EFFECT.into()], fixture.now);
+        fixture.send_frame(id, &STARTDT_ACT);
+        let request = encode_setpoint(POWER_SETPOINT, f32::NAN);
+        assert_eq!(fixture.exchange_asdus(id, &request), [replace_cause(&request, NEGATIVE | 7)]);
+        assert!(fixture.list_job_times(Some(id), 60, &IN_EFFECT).is_empty());
+    }
+}

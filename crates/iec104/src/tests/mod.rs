@@ -2,6 +2,7 @@
 
 mod commands;
 mod link;
+mod merging;
 mod monitoring;
 mod settings;
 
@@ -21,6 +22,7 @@ use std::time::{Duration, Instant};
 const MAIN: usize = 0;
 const VIEWER: usize = 1;
 const STARTDT_ACT: [u8; 4] = [0x07, 0, 0, 0];
+const STOPDT_ACT: [u8; 4] = [0x13, 0, 0, 0];
 const POWER_SETPOINT: u8 = 101;
 const TRIP: u8 = 102;
 const POWER: u8 = 103;
@@ -61,6 +63,8 @@ struct Fixture {
     settings: Arc<Settings>,
     station: Station,
     now: Now,
+    /// By loop.
+    shard_ids: Vec<Option<quorumloop_wire::ShardId>>,
     /// The I-frames that each connection's peer has sent and received.
     frame_counts: HashMap<ConnectionId, [u16; 2]>,
 }
@@ -71,9 +75,13 @@ impl Fixture {
     }
 
     fn with_settings(text: &str) -> Self {
-        let settings = Arc::new(Settings::parse_without_controller(text).unwrap());
+        Self::from_settings(Settings::parse_without_controller(text).unwrap().into())
+    }
+
+    fn from_settings(settings: Arc<Settings>) -> Self {
         let now = Now { instant: Instant::now(), time: START_TIME };
-        Self { station: Station::new(settings.clone(), now), settings, now, frame_counts: HashMap::new() }
+        let shard_ids = vec![Some(0); settings.loops.len()];
+        Self { station: Station::new(settings.clone(), now), settings, now, shard_ids, frame_counts: HashMap::new() }
     }
 
     fn advance_time(&mut self, duration_ms: u64) {
@@ -161,13 +169,15 @@ impl Fixture {
     }
 
     fn take_batches(&mut self) -> Vec<Batch> {
-        self.station.take_batches(self.now)
+        self.station.take_batches(&self.shard_ids, self.now)
     }
 
     /// Gives every job that is due `outcome`. Returns their number.
     fn finish_jobs(&mut self, outcome: &Outcome) -> usize {
         let batches = self.take_batches();
-        batches.iter().for_each(|it| self.station.finish_batch(it, &vec![outcome.clone(); it.jobs.len()], self.now));
+        batches
+            .iter()
+            .for_each(|it| self.station.finish_batch(it, &vec![outcome.clone().into(); it.jobs.len()], self.now));
         batches.iter().map(|batch| batch.jobs.len()).sum()
     }
 }

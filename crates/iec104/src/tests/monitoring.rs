@@ -126,7 +126,9 @@ fn a_time_tag_has_the_summer_time_and_invalid_bits() {
     let time = "2027-10-31T00:30:59.999Z".parse::<jiff::Timestamp>().unwrap().as_nanosecond() as i64;
     let tag = encode_time_tag(time, true, &zone);
     assert_eq!(tag, [0x5f, 0xea, 30, 0x80 | 2, 7 << 5 | 31, 10, 27]);
-    assert_eq!(decode_time_tag(tag, &zone), Some([time, time + 3_600_000_000_000]));
+    assert_eq!(decode_time_tag(tag, &zone), Some([time, time]));
+    let unmarked_tag = [0x5f, 0xea, 30, 2, 7 << 5 | 31, 10, 27];
+    assert_eq!(decode_time_tag(unmarked_tag, &zone), Some([time, time + 3_600_000_000_000]));
     assert_eq!(decode_time_tag(encode_time_tag(time, false, &zone), &zone), None);
 }
 
@@ -180,5 +182,39 @@ fn operator_trip_is_invalid_while_no_two_replicas_agree_on_the_commands() {
         }));
         let value = AlarmSource::new(configuration, &responses).find_value(1, Alarm::OperatorTrip);
         assert_eq!(value, expected, "reporting_nodes={reporting_nodes:?}");
+    }
+}
+
+#[test]
+fn the_end_of_initialization_is_sent_until_a_connection_has_acknowledged_it() {
+    let mut fixture = Fixture::new();
+    for (is_acknowledged, expected_count) in [(false, 1), (false, 1), (true, 1), (true, 0)] {
+        let id = fixture.start_connection(MAIN);
+        let frames = fixture.receive_frames(id);
+        assert_eq!(frames.iter().filter(|frame| frame.get(4) == Some(&70)).count(), expected_count);
+        if is_acknowledged {
+            fixture.acknowledge_frames(id);
+        }
+        fixture.drop_connection(id);
+    }
+}
+
+#[test]
+fn a_trip_does_not_clear_the_alarm_uncontrolled() {
+    let directory = tempfile::tempdir().unwrap();
+    let configuration = create_configuration(directory.path());
+    for uncontrolled_loops in [vec![1], Vec::new()] {
+        let create_report = |node: &quorumloop_configuration::NodeConfiguration| {
+            let report = NodeReport::new(&configuration.cluster);
+            let uncontrolled_loops = uncontrolled_loops.clone();
+            Ok(if node.name == "actuator0" {
+                NodeReport { tripped_loops: vec![1], uncontrolled_loops, ..report }
+            } else {
+                report
+            })
+        };
+        let source = AlarmSource::new(&configuration, &Vec::from_iter(configuration.nodes.iter().map(create_report)));
+        let values = [Alarm::Tripped, Alarm::Uncontrolled].map(|alarm| source.find_value(1, alarm));
+        assert_eq!(values, [Some(true), Some(!uncontrolled_loops.is_empty())]);
     }
 }

@@ -1,6 +1,8 @@
 use super::*;
 use crate::dispatch::request;
+use quorumloop_controller::CommandValues;
 use quorumloop_controller::LoopTime;
+use quorumloop_controller::commands::Entry;
 use quorumloop_controller::commands::{CommandState, Target};
 
 const TIMING: Timing = Timing { period_ns: 2_000_000, delay_bound_ns: 200_000, sensor_delay_ns: 0 };
@@ -400,8 +402,13 @@ fn derived_values_are_those_at_the_start_and_the_attempt_ends_before_they_change
         schedule_state.schedule = Some(commands::ScheduleState { window, has_own_rows: true, ..Default::default() });
         for state in [command_state, schedule_state] {
             let mut tracker = Tracker::new(create_request(), 7, TIMING, Default::default(), now);
-            tracker.value_function =
-                Some(Box::new(|state, time| Ok(state.find_values_in_force(time.get_interval()).unwrap().clone())));
+            tracker.derived_request = Some(DerivedRequest {
+                start_period: None,
+                derive_command: Box::new(|state, time, _| {
+                    let values = state.find_values_in_force(time.get_interval()).unwrap().clone();
+                    Ok(Some(Derivation { values, duration: Duration::from_secs(60), is_renewal: false }))
+                }),
+            });
             for replica in 0..4 {
                 let view = create_view(&state, &state, PERIOD).map(|view| LoopView { time, ..view });
                 tracker.store_state(replica, view, now);
