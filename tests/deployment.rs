@@ -72,6 +72,8 @@ mod networks;
 mod operator_keys;
 #[path = "deployment/parameter_edits.rs"]
 mod parameter_edits;
+#[path = "deployment/parameter_model.rs"]
+mod parameter_model;
 #[cfg(target_arch = "x86_64")]
 #[path = "deployment/parameters.rs"]
 mod parameters;

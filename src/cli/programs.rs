@@ -2,18 +2,22 @@
 
 use super::dispatch::RequestArguments;
 use super::dispatch_output::{create_json_results, print_failure, print_line, print_results};
+use super::fleet::{run_with_progress, select_members};
 use super::staged_deployment::StageArguments;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use quorumloop_client::artifacts::{ARTIFACT_SIZE_MAX, UPLOAD_QUORUM_DELAY};
 use quorumloop_client::dispatch::describe_loops;
-use quorumloop_client::fleet::Recipient;
-use quorumloop_client::programs::{ChangeReport, ParameterEdits, ProgramChange, change_programs};
+use quorumloop_client::fleet::{Member, Recipient};
+use quorumloop_client::programs::{
+    ChangeReport, ParameterEdits, ProgramChange, SwitchPlan, change_programs, check_last_changes,
+};
 use quorumloop_configuration::Configuration;
 use quorumloop_controller::{ArtifactHash, LIBRARY_MAGIC, Registration, Registry, Retention};
+use quorumloop_node::read_system_clock;
 use quorumloop_wire::LoopId;
 use serde_json::json;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -147,11 +151,14 @@ fn send_change(
     registry: &Registry,
 ) -> Result<ExitCode> {
     if let Some(directory) = &request.fleet {
+        let started_at = read_system_clock().now;
         return request.send_to_fleet(
             directory,
             registry,
             |&Recipient { configuration, key, loops, issued_at, .. }| {
-                Ok(change_programs(configuration, key, loops, change, issued_at, |_| ())?.into_results(loops))
+                let mut plan = SwitchPlan::with_issue_time(configuration, loops, change, started_at)?;
+                plan.upload_artifacts(key, |_| ())?;
+                Ok(plan.send_commands(key, issued_at)?.into_results(loops))
             },
         );
     }
@@ -184,6 +191,20 @@ pub fn run_deploy(
     }
 }
 
+/// Fails if `rollback` would undo different changes on the sites that answer. Nothing has been sent then.
+fn check_fleet_rollback(members: &[Member], rollback: &ProgramChange, registry: &Registry) -> Result<()> {
+    let read_programs = |_: &Member, configuration: Configuration| {
+        let loops = Vec::from_iter(configuration.get_loops());
+        Ok(SwitchPlan::new(&configuration, &loops, rollback)?.into_present_programs())
+    };
+    let results = run_with_progress(members, registry, read_programs);
+    let sites =
+        members.iter().zip(&results).filter_map(|(member, result)| Some((&*member.name, result.as_ref().ok()?)));
+    let programs = sites.flat_map(|(name, programs)| programs.iter().map(move |program| (name, program)));
+    let join_names = |names: &[&str]| Vec::from_iter(BTreeSet::from_iter(names.iter().copied())).join(",");
+    check_last_changes(programs, join_names).context("the rollback is refused")
+}
+
 pub fn run_rollback(
     RollbackArguments { to_file, keep, request }: RollbackArguments,
     registry: &Registry,
@@ -193,5 +214,8 @@ pub fn run_rollback(
         "rollback takes --retry-until only with --to-file: a repeated rollback would undo the first"
     );
     let change = ProgramChange::Rollback { is_to_file: to_file, retention: keep.map(Into::into) };
+    if let Some(directory) = request.fleet.as_ref().filter(|_| !to_file) {
+        check_fleet_rollback(&select_members(directory, &request.targets.sites)?, &change, registry)?;
+    }
     send_change(&request, "The rollback", &change, registry)
 }

@@ -390,3 +390,18 @@ fn a_change_of_a_fleet_reports_its_warnings() {
     let (loops, result) = fleet.run_with_fleet("set rated_power_kw=900", "loops");
     assert!(loops[0][0]["warnings"][0].as_str().is_some_and(|text| text.contains("is clamped")), "{result}");
 }
+
+#[test]
+fn a_rollback_of_a_fleet_undoes_only_one_change() {
+    let mut fleet = Fleet::new(&["north", "south"]);
+    fleet.sites.iter_mut().for_each(Site::start_nodes);
+    for arguments in
+        ["set droop_percent=4", "rollback", "set rated_power_kw=1000 --site north", "set rated_power_kw=1000"]
+    {
+        fleet.workstation.run_command(&format!("{arguments} --fleet fleet"), 0);
+    }
+    let refusal = fleet.workstation.run_command("rollback --fleet fleet", 2);
+    assert!(refusal.contains("south had `set rated_power_kw=1000 (was default)`; north had"), "{refusal}");
+    fleet.workstation.run_command("rollback --fleet fleet --site south", 0);
+    fleet.sites[0].wait_for_status("rated_power_kw=1000");
+}

@@ -175,10 +175,18 @@ fn a_rollback_of_different_changes_is_refused_unless_they_deploy_one_controller(
     let site = Site::start_integrators(2, "");
     site.run_command("set --loop 0 gain=7", 0);
     site.run_command("set --all gain=7", 0);
-    site.expect_error("rollback --all", "loop 0 had `set gain=7 (was default)`; loop 1 had `set gain=7 (was default)`");
+    site.expect_refusal(
+        "rollback --all",
+        "loop 1 had `set gain=7 (was default)`; loop 0 had `set gain=7 (was default)`",
+    );
     for arguments in ["deploy libsecond.so --loop 0", "deploy libsecond.so --all", "rollback --all"] {
         site.run_command(arguments, 0);
     }
+    // One command deploys to a loop, and only sets a value of the other.
+    for arguments in ["deploy libsecond.so --loop 0", "deploy libsecond.so gain=3 --all", "rollback --all"] {
+        site.run_command(arguments, 0);
+    }
+    site.run_command("deploy libfirst.so --keep commands --loop 0", 0);
     site.wait_for_gains(1.0, &[7.0; 2]);
 }
 

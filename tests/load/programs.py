@@ -28,7 +28,7 @@ def check_programs(record: Record, loop: int, operations: list[Operation], outpu
     ]
     switches.sort(key=lambda operation: operation.event["started_at"])
     histories: set[History] = {(Program(1, 0), None)}
-    saved_histories, applications, previous_time = histories, record.select_events("apply"), 0
+    saved_histories = histories
     for output in (output for output in outputs if output.get_tag() != TRIPPED):
         while switches and (switches[0].effect or switches[0].first_period) <= output.period:
             switch = switches.pop(0)
@@ -38,10 +38,6 @@ def check_programs(record: Record, loop: int, operations: list[Operation], outpu
             if switch.event["action"] == "restore":
                 histories = saved_histories
                 continue
-            # `apply` replaces a deployed copy of the configured controller, which is a switch of its own.
-            if any(it["started_at"] < switch.event["time"] and it["time"] > previous_time for it in applications):
-                histories = histories | {(current, current) for current, _ in histories if current.version == 1}
-            previous_time = switch.event["started_at"]
             switched = {apply_switch(history, switch) for history in histories}
             histories = switched if switch.effect else histories | switched
         expected, program = {current for current, _ in histories}, output.get_program()

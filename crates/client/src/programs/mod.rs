@@ -16,4 +16,5 @@ pub(crate) use description::describe_switch;
 pub use description::{ProgramReport, describe_change};
 pub use quorumloop_controller::ParameterEdits;
 pub use ranges::read_clamping_fields;
+pub use rollback_checks::check_last_changes;
 pub use switching::{ChangeReport, SwitchPlan, change_programs};

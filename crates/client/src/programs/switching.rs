@@ -6,7 +6,9 @@ use super::warnings::{list_warnings, read_descriptions};
 use crate::artifacts::{
     ARTIFACT_SIZE_MAX, BUNDLE_COUNT_MAX, encode_bundle, fetch_artifact, fetch_programs, upload_to_shards,
 };
-use crate::dispatch::{DispatchReport, DispatchResult, LoopStates, Outcome, Request, dispatch_delayed_commands};
+use crate::dispatch::{
+    DispatchReport, DispatchResult, LoopStates, Outcome, Request, describe_loops, dispatch_delayed_commands,
+};
 use anyhow::{Context, Result, ensure};
 use quorumloop_configuration::{Configuration, FileParameters};
 use quorumloop_controller::commands::ProgramOrigin;
@@ -155,6 +157,16 @@ fn check_change(change: &ProgramChange) -> Result<()> {
 impl<'a> SwitchPlan<'a> {
     /// Reads the programs of `loops` from their replicas.
     pub fn new(configuration: &'a Configuration, loops: &[LoopId], change: &ProgramChange) -> Result<Self> {
+        Self::with_issue_time(configuration, loops, change, read_system_clock().now)
+    }
+
+    /// As [`Self::new`], for a command that goes to several sites. A rollback recognizes its switches by `issued_at`.
+    pub fn with_issue_time(
+        configuration: &'a Configuration,
+        loops: &[LoopId],
+        change: &ProgramChange,
+        issued_at: Time,
+    ) -> Result<Self> {
         check_change(change)?;
         let (states, program) = (LoopStates::read_from_replicas(configuration, loops)?, &configuration.cluster.program);
         let file = if let ProgramChange::Deploy { file, .. } = change { Some(file.clone()) } else { None };
@@ -162,7 +174,7 @@ impl<'a> SwitchPlan<'a> {
         let present_hashes = loops.iter().filter_map(|&id| Some((id, states.find_state(id).ok()?.0.program.hash)));
         let present_hashes = BTreeMap::from_iter(present_hashes);
         let mut fetched = prefetch_programs(configuration, &present_hashes);
-        let (defaults, issued_at) = (&program.list_defaults(), read_system_clock().now);
+        let defaults = &program.list_defaults();
         let is_following = matches!(change, ProgramChange::FollowFile(_));
         let stated_values = if is_following { configuration.list_stated_parameters()? } else { BTreeMap::new() };
         let (mut present_programs, mut parameter_names) = (BTreeMap::new(), BTreeMap::new());
@@ -213,9 +225,13 @@ impl<'a> SwitchPlan<'a> {
             };
             (loop_id, plan)
         };
-        let loops = loops.iter().map(plan_loop).collect();
-        if matches!(change, ProgramChange::Rollback { is_to_file: false, .. }) {
-            check_last_changes(configuration, present_programs.iter().map(|(&loop_id, (_, it))| (loop_id, it)))?;
+        let mut loops = Vec::from_iter(loops.iter().map(plan_loop));
+        let programs = present_programs.iter().map(|(&loop_id, (_, artifact))| (loop_id, artifact));
+        if matches!(change, ProgramChange::Rollback { is_to_file: false, .. })
+            && let Err(error) = check_last_changes(programs, |loops| describe_loops(configuration, loops))
+        {
+            let switches = loops.iter_mut().filter(|(_, plan)| matches!(plan, LoopPlan::Switch { .. }));
+            switches.for_each(|(_, plan)| *plan = create_refusal(&error));
         }
         Ok(Self { configuration, file, loops, present_hashes, present_programs, withdraws_retries: !is_following })
     }
@@ -237,6 +253,11 @@ impl<'a> SwitchPlan<'a> {
             };
             *plan = LoopPlan::Switch { previous_hash: present.compute_hash(), artifact: artifact.into() };
         }
+    }
+
+    /// Returns the present program of each loop that could be read.
+    pub fn into_present_programs(self) -> Vec<ProgramArtifact> {
+        self.present_programs.into_values().map(|(_, artifact)| artifact).collect()
     }
 
     pub(super) fn list_loops(&self) -> impl Iterator<Item = LoopId> {
