@@ -9,7 +9,7 @@
 **Fix.** After a whole cycle of exceptions 10 and 11, `OutageTracker` sends one request per pause. It rotates that request, so that a unit of which only one model returns is found. The first writes of a trip are always sent.
 
 That was not enough for a bridge whose timeout exceeds `timeout_ms`: each abandoned request stayed in its queue, and the healthy unit's trip was not written in 40 s.
-On a shared address, a silent connection now waits 10 s for the bridge's answer. With a bridge timeout of 1 s, that trip took 1.0 s in one run.
+On a shared address, a silent connection now waits 10 s for the bridge's answer. With a bridge timeout of 1 s, that trip took 1 and 2 s in two runs; with 2 s it still took 21 s.
 Each probe still interrupts the healthy unit's power if it outlasts the age limit: with 300 ms, that unit had its power for 7 of 25 s.
 
 **Test.** `a_dead_unit_occupies_its_bridge_little_and_gets_a_trip_once_any_of_it_returns`, `dead_units_do_not_fill_the_queue_of_a_bridge_whose_timeout_exceeds_timeout_ms`.
