@@ -14,6 +14,7 @@ from wire import (
     FEEDBACK,
     OUTPUTS,
     Sample,
+    TripHistory,
     Vote,
     decode_floats,
     has_kind,
@@ -35,6 +36,8 @@ class Actuator:
         self.offset = self.timeline.offset
         self.period = self.read_period()
         self.applied_periods = dict.fromkeys(node.loop_ids, 0)
+        # A node for real equipment also keeps these on its disk.
+        self.applied_trips = dict.fromkeys(node.loop_ids, TripHistory())
         self.open_loops = set(node.loop_ids)
         # By period and loop: each replica's first vote.
         self.votes: defaultdict[int, defaultdict[int, dict[int, Vote]]] = defaultdict(lambda: defaultdict(dict))
@@ -87,10 +90,12 @@ class Actuator:
             if self.period <= max(self.applied_periods[loop_id], started_at // self.node.period_ns):
                 continue
             for vote, count in Counter(self.votes[self.period][loop_id].values()).items():
+                if not vote.trips.may_follow(self.applied_trips[loop_id]):
+                    continue
                 # The clock is read last, so that a late value is never applied.
                 if count >= QUORUM and self.read_period() == self.period:
                     self.open_loops.remove(loop_id)
-                    self.applied_periods[loop_id] = self.period
+                    self.applied_periods[loop_id], self.applied_trips[loop_id] = self.period, vote.trips
                     feedback.append(self.write_output("applied", loop_id, decode_floats(vote.setpoints)))
                     break
         self.send_feedback(feedback)

@@ -243,11 +243,24 @@ def test_a_datagram_matches_the_documented_example_and_cannot_be_altered():
 
 def test_a_vote_counts_only_for_its_signer_and_its_setpoints():
     key, cluster_id = Ed25519PrivateKey.generate(), bytes(16)
-    public_key, statement = key.public_key().public_bytes_raw(), struct.pack("<BIQQf", 1, 7, 8, 9, 0.5)
+    public_key, statement = (
+        key.public_key().public_bytes_raw(),
+        struct.pack("<BIQQIHHf", 5, 7, 8, 9, 1 << 31 | 2, 20, 10, 0.5),
+    )
     signature = key.sign(b"quorumloop batch 1" + cluster_id + b"\2\0\1" + wire.compute_digest(statement))
     payload = bytes([1, len(statement)]) + statement + b"\1\0" + signature
-    assert wire.verify_outputs(payload, cluster_id, 2, public_key) == [wire.Vote(7, 8, 9, statement[-4:])]
+    assert wire.verify_outputs(payload, cluster_id, 2, public_key) == [
+        wire.Vote(7, 8, 9, wire.TripHistory(2, True, (20, 10)), statement[-4:])
+    ]
     altered = payload.replace(statement, statement[:-4] + struct.pack("<f", 1.0))
     for invalid_payload, signer_id in [(payload, 3), (altered, 2)]:
         with pytest.raises(InvalidSignature):
             wire.verify_outputs(invalid_payload, cluster_id, signer_id, public_key)
+
+
+def test_an_untripped_vote_needs_the_last_applied_trip():
+    applied = wire.TripHistory(2, True, (20, 10))
+    histories = [(1, (10, 0)), (2, (20, 10)), (2, (21, 10)), (3, (30, 20)), (4, (40, 30))]
+    results = [wire.TripHistory(count, False, tags).may_follow(applied) for count, tags in histories]
+    assert results == [False, True, False, True, False]
+    assert wire.TripHistory(1, True, (11, 0)).may_follow(applied)

@@ -87,6 +87,14 @@ groups:
           severity: critical
         annotations:
           summary: "{{ $labels.node }} refuses period numbers that it has already applied on {{ $value }} loops of {{ $labels.site }}."
+      - alert: QuorumloopTripMissing
+        expr: >
+          quorumloop_alarmed_loops{alarm="state_lost", role!="replica"} > 0
+          and on (job, instance) quorumloop_applied_periods_total
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.node }} refuses a state that lacks an operator's trip on {{ $value }} loops of {{ $labels.site }}."
       - alert: QuorumloopDeviceFailed
         expr: quorumloop_alarmed_loops{alarm="device_failed", role!="replica"} > 0
         labels:

@@ -1,5 +1,8 @@
 //! Trips and protection timers of the inverter across lost state, and the conditions that it reports.
 
+#[path = "lost_trips.rs"]
+mod lost_trips;
+
 use crate::real_devices::{OUTPUTS_FILE, READINGS_FILE, RESET_FILE};
 use crate::{NODE_NAMES, Site, wait_until};
 use quorumloop_inverter::site::channel::{BATTERY_ALARMS, CELL_TEMPERATURES, FREQUENCY, PHASE_VOLTAGES};

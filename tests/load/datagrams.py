@@ -172,7 +172,7 @@ class Traffic:
         if datagram.delay_us >= 0:
             delivery_time = datagram.time + datagram.delay_us * 1000
             self.votes[loop, period].append(
-                Vote(datagram.source, delivery_time, epoch, statement[21:-64], statement[-64:])
+                Vote(datagram.source, delivery_time, epoch, statement[29:-64], statement[-64:])
             )
 
     def store_lies(self, datagram: Datagram) -> None:

@@ -67,7 +67,8 @@ def parse_certificate(certificate: bytes) -> SavedState:
     effects = receipts[1::2]
     if commands[FLAGS_OFFSET] & HAS_REQUEST_ORDER:
         effects = [int.from_bytes(commands[start : start + 6], "little", signed=True) for start in range(64, 112, 6)]
-    return SavedState(struct.unpack_from("<Q", certificate, 21)[0], effects, change_period)
+    # The high 16 bits are a tag of a trip.
+    return SavedState(struct.unpack_from("<Q", certificate, 21)[0], effects, change_period % (1 << 48))
 
 
 def parse_checkpoints(data: bytes) -> dict[int, SavedState]:

@@ -8,6 +8,7 @@ mod visit;
 
 use crate::constants::{SILENT_START_NS, WITNESS_PERIODS};
 use crate::device_kind::DeviceKind;
+use crate::fair_queue::list_links;
 use crate::lane::Lane;
 use crate::link::{Datagram, Inbox, select_next_link};
 use crate::schedule::{Service, WorkerContext, WorkerPool, create_workers};
@@ -53,14 +54,16 @@ pub fn create_actuator_workers(
     let create_lane = |shard: &Shard| {
         let timeline = LaneTimeline::new(&node, shard, clock);
         let clock = timeline.timeline.convert_clock(clock);
-        let loops = shard.loops.clone().map(|loop_id| {
+        let loops = shard.loops.clone().zip(&*node.applied_trips[usize::from(shard.id)]).map(|(loop_id, trips)| {
             let device =
                 if shard.masked_loops.contains(&loop_id) { Box::new(NoDevice) } else { create_device(loop_id) };
             let held = HeldSetpoints::new(&cluster.program, cluster.ride_through);
             let silent_until = if held.is_state_unknown() { clock.monotonic + SILENT_START_NS } else { Time::MIN };
             let saved_period = node.saved_timelines.get(&shard.id).map_or(0, |saved| saved.period);
             Loop {
-                actuator: Actuator::new(&cluster.settings, clock).with_saved_period(saved_period),
+                actuator: Actuator::new(&cluster.settings, clock)
+                    .with_saved_period(saved_period)
+                    .with_saved_trips(trips.get_history()),
                 device,
                 held,
                 silent_until,
@@ -109,11 +112,22 @@ impl ActuatorService {
         host: &mut dyn Host,
     ) -> bool {
         let WorkerContext { pool, inbox, .. } = context;
+        // The postponed votes of a replica that has just been in a quorum probably complete the next with one verification.
+        let (lane, voters) = (&pool.lanes[lane_index], std::mem::take(&mut self.actuation.last_voters));
+        let is_preferred = |&index: &usize| {
+            lane.queue.has_postponed(index)
+                && matches!(lane.links[index].role, Role::Replica(it) if voters.contains(it))
+        };
+        if let Some(index) = list_links(links).find(is_preferred)
+            && inbox.receive_datagrams(&pool.node, lane, 1 << index, now, host)
+        {
+            return true;
+        }
         while links != 0 {
             self.last_link_index = select_next_link(links, self.last_link_index);
             let link = 1 << self.last_link_index;
             links &= !link;
-            if inbox.receive_datagrams(&pool.node, &pool.lanes[lane_index], link, now, host) {
+            if inbox.receive_datagrams(&pool.node, lane, link, now, host) {
                 return true;
             }
         }

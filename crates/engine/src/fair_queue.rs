@@ -167,6 +167,11 @@ impl FairQueue {
         others.map(|index| self.links[index].service.load(Relaxed)).fold(0, Time::max)
     }
 
+    #[inline]
+    pub fn has_postponed(&self, link_index: usize) -> bool {
+        self.links[link_index].has_postponed.load(Relaxed)
+    }
+
     /// Notes that input waits on a link that is over its share.
     pub fn note_excess(&self, link_index: usize, now: Time) {
         self.links[link_index].excess_since.fetch_min(now, Relaxed);

@@ -1,6 +1,7 @@
 #![doc = include_str!("../README.md")]
 
 mod actuator;
+mod applied_trips;
 mod bindings;
 mod budget;
 mod certificates;
@@ -50,6 +51,7 @@ mod voters;
 mod work_meter;
 
 pub use actuator::{ActuatorDevice, create_actuator_workers};
+pub use applied_trips::{AppliedTrips, read_trip_history};
 pub use certificates::{CertificateOpener, OpenError};
 pub use cluster::{Cluster, ClusterError};
 pub use commands::{CommandMailbox, CommandSnapshot, CommandStatus, SubmissionError, select_command};

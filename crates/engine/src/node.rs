@@ -5,7 +5,9 @@ use crate::constants::THREAD_KEY_COUNT;
 use crate::parallel::map_in_parallel;
 use crate::reply_pacer::ReplyPacer;
 use crate::shard_runtimes::ShardRuntimes;
-use crate::{Cluster, ClusterError, CommandMailbox, DeviceKind, Handover, PublishedTimeline, Shard, SigningKeys};
+use crate::{
+    AppliedTrips, Cluster, ClusterError, CommandMailbox, DeviceKind, Handover, PublishedTimeline, Shard, SigningKeys,
+};
 use quorumloop_wire::{Keyring, LoopId, NodeId, SecretKey, ShardId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,6 +34,8 @@ pub struct Node {
     pub timelines: Arc<[Arc<PublishedTimeline>]>,
     /// By shard id.
     pub challenges: Arc<[Arc<Challenges>]>,
+    /// By shard id and loop index. Only an actuator node changes them.
+    pub applied_trips: Arc<[Arc<[AppliedTrips]>]>,
     /// See [`Self::share_parts`].
     pub runtimes: Arc<ShardRuntimes>,
     /// By replica node.
@@ -66,7 +70,9 @@ impl Node {
         let (timeline, challenge) = (Arc::default(), Arc::new(Challenges::new(&process_secret, ShardId::MAX)));
         let (mut timelines, mut challenges) =
             (vec![timeline; cluster.get_shard_id_end()], vec![challenge; cluster.get_shard_id_end()]);
-        for &Shard { id, .. } in cluster.get_shards_of(node_id) {
+        let mut applied_trips = vec![Arc::default(); cluster.get_shard_id_end()];
+        for &Shard { id, ref loops, .. } in cluster.get_shards_of(node_id) {
+            applied_trips[usize::from(id)] = loops.clone().map(|_| AppliedTrips::default()).collect();
             timelines[usize::from(id)] = Arc::default();
             challenges[usize::from(id)] = Challenges::new(&process_secret, id).into();
         }
@@ -84,6 +90,7 @@ impl Node {
             keyring,
             timelines: timelines.into(),
             challenges: challenges.into(),
+            applied_trips: applied_trips.into(),
             reply_pacers: reply_pacers.into(),
             worker_count,
             nonce_seed,
@@ -124,6 +131,14 @@ impl Node {
     pub fn find_timeline(&self, loop_id: LoopId) -> Option<&Arc<PublishedTimeline>> {
         let shard = self.get_shards().find(|shard| shard.loops.contains(&loop_id))?;
         Some(&self.timelines[usize::from(shard.id)])
+    }
+
+    /// Lists the loops of the node's shards that have not been removed.
+    pub fn list_applied_trips(&self) -> impl Iterator<Item = (LoopId, &AppliedTrips)> {
+        self.get_shards().flat_map(|shard| {
+            let loops = shard.loops.clone().zip(self.applied_trips[usize::from(shard.id)].iter());
+            loops.filter(|(loop_id, _)| !shard.masked_loops.contains(loop_id))
+        })
     }
 
     /// The loop count of the node's largest shard, which sizes the workers' buffers.

@@ -90,7 +90,9 @@ impl Node {
         let is_retained = |id: &ShardId| self.get_shards().any(|shard| shard.id == *id);
         let retained_ids = Vec::from_iter(fresh.get_shards().map(|shard| shard.id).filter(is_retained));
         let (mut timelines, mut challenges) = (fresh.timelines.to_vec(), fresh.challenges.to_vec());
+        let mut applied_trips = fresh.applied_trips.to_vec();
         for index in retained_ids.iter().map(|&id| usize::from(id)) {
+            applied_trips[index] = self.applied_trips[index].clone();
             (timelines[index], challenges[index]) = (self.timelines[index].clone(), self.challenges[index].clone());
         }
         let reply_pacers = fresh
@@ -100,6 +102,7 @@ impl Node {
         Ok(Self {
             timelines: timelines.into(),
             challenges: challenges.into(),
+            applied_trips: applied_trips.into(),
             reply_pacers: Arc::new(reply_pacers.collect()),
             command_mailbox: self.command_mailbox.create_successor(&fresh.cluster, node_id).into(),
             start_conditions: self.start_conditions.create_successor(&fresh.start_conditions).into(),

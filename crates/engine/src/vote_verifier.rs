@@ -6,18 +6,25 @@ use crate::link::Datagram;
 use crate::roots::RootCache;
 use crate::simulation_guard::SimulationGuard;
 use crate::vote_demand::VoteDemand;
-use crate::{Clock, DropReason, Host, Node, Role, Shard, Work};
+use crate::{AppliedTrips, Clock, DropReason, Host, Node, Role, Shard, Work};
 use quorumloop_wire::{Kind, NodeId, OutputStatement, Period, SignedBatch};
+use std::sync::Arc;
 
 /// What the workers of an actuator node use of a lane without taking its lock.
 pub struct SharedLane {
     pub demand: VoteDemand,
     pub simulation_guard: SimulationGuard,
+    /// By loop.
+    pub applied_trips: Arc<[AppliedTrips]>,
 }
 
 impl SharedLane {
     pub fn new(node: &Node, shard: &Shard, clock: Clock) -> Self {
-        Self { demand: VoteDemand::new(shard.loops.len()), simulation_guard: SimulationGuard::new(node, clock) }
+        Self {
+            demand: VoteDemand::new(shard.loops.len()),
+            simulation_guard: SimulationGuard::new(node, clock),
+            applied_trips: node.applied_trips[usize::from(shard.id)].clone(),
+        }
     }
 }
 
@@ -55,7 +62,9 @@ impl VoteVerifier {
             if vote.setpoints.len() != node.cluster.settings.setpoint_count * size_of::<f32>() {
                 return Err(DropReason::Malformed);
             }
-            if vote.period >= period && shared.demand.needs_vote(loop_index, replica, vote.period) {
+            // Even after an application, because that may have been of a second history.
+            let is_new_trip = vote.trips.is_tripped() && !shared.applied_trips[loop_index].get_history().is_tripped();
+            if vote.period >= period && (is_new_trip || shared.demand.needs_vote(loop_index, replica, vote.period)) {
                 let root = self.digests.compute_root(&batch, |count| host.note_work(Work::Hashes(count)))?;
                 // A signature is valid for at most one root, so the datagrams of a batch cost at most one verification.
                 let signature = (link.peer, root.signature);

@@ -103,6 +103,7 @@ fn push_badly_signed_batch(is_output: bool, outgoing: &mut Outgoing) {
             loop_id,
             1,
             period + 1,
+            Default::default(),
             is_early.then_some(1),
             &outgoing.node.cluster.program.get_default_setpoints(),
             &mut payload,

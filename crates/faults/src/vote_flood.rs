@@ -63,7 +63,15 @@ fn push_batch(node: &Node, device: &Device, period: Period, is_signed: bool, tra
     let ExtraTraffic { buffer, batch, random, .. } = traffic;
     let (setpoints, mut statements) = (node.cluster.program.get_default_setpoints(), Vec::new());
     for loop_id in device.loops.clone().cycle().take(BATCH_SIZE_MAX) {
-        OutputStatement::encode(loop_id, random.i64(1..1 << 30), period, None, &setpoints, &mut statements);
+        OutputStatement::encode(
+            loop_id,
+            random.i64(1..1 << 30),
+            period,
+            Default::default(),
+            None,
+            &setpoints,
+            &mut statements,
+        );
     }
     let statement_size = statements.len() / BATCH_SIZE_MAX;
     let statement_count = ((PAYLOAD_SIZE_MAX - BATCH_OVERHEAD) / statement_size).min(BATCH_SIZE_MAX);

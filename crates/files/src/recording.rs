@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const FILE_NAME: &str = "recording.bin";
 const MAGIC: &[u8; 8] = b"QLRECORD";
-pub const VERSION: u32 = 8;
+pub const VERSION: u32 = 9;
 /// The first version whose records have the present layout of command frames, and states that can be re-executed.
 pub const STATE_LAYOUT_VERSION: u32 = 6;
 /// The first version whose states name their program. Earlier ones are those of checkpoint version 4.

@@ -1,8 +1,8 @@
 //! The entries of the file `periods` in its versions 1 to 3. The README of the crate `node` has the formats.
 
 use quorumloop_engine::{CHECKPOINT_PERIODS, Layout, START_TIME_MAX, Sites, TimelineEntry};
-use quorumloop_wire::{DecodeError, LoopId, Reader, Time};
-use std::collections::HashMap;
+use quorumloop_wire::{DecodeError, LoopId, Reader, Time, TripHistory};
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -20,11 +20,14 @@ pub struct PeriodsContext<'a> {
 }
 
 /// One copy of the file.
+#[derive(Default)]
 pub struct PeriodsCopy {
     /// 0 in version 1, whose copy with the later times counts.
     pub sequence: u64,
     pub boot_id: u64,
     pub entries: Vec<TimelineEntry>,
+    /// Empty before version 5.
+    pub trips: BTreeMap<LoopId, TripHistory>,
 }
 
 /// Decodes what follows the cluster id in a copy of `version`.
@@ -53,7 +56,7 @@ pub fn read_periods(version: u32, reader: &mut Reader, context: &PeriodsContext)
             entries.extend(convert_shard_entry(hash, entry, context));
         }
     }
-    Ok(PeriodsCopy { sequence, boot_id, entries })
+    Ok(PeriodsCopy { sequence, boot_id, entries, trips: BTreeMap::new() })
 }
 
 /// Returns the shift without the part that compensated for a wrong clock, unless the clock is still wrong at `wall_time`.

@@ -1,10 +1,10 @@
 //! The file `periods`: the timeline of each loop. The replicas resume from it after all have restarted, and an actuator node
-//! refuses the periods in it. The crate's README has the format.
+//! refuses the periods in it, and the states that lack its trips. The crate's README has the format.
 
 use crate::{read_system_clock, write_atomically};
 use quorumloop_engine::{CHECKPOINT_PERIODS, Cluster, Layout, Node, SavedTimeline, Shard, TimelineEntry};
 use quorumloop_migration::{PeriodsContext, PeriodsCopy, read_periods};
-use quorumloop_wire::{ClusterId, DecodeError, LoopId, Period, Reader, Time};
+use quorumloop_wire::{ClusterId, DecodeError, LoopId, Period, Reader, Time, TripHistory};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
@@ -14,7 +14,9 @@ use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: &[u8; 8] = b"QLPERIOD";
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
+/// The first with the present entries. It has no trips.
+const LOOP_RANGE_VERSION: u32 = 4;
 /// Each copy fills whole blocks of this size, so that a torn write cannot damage the other.
 const BLOCK_SIZE: usize = 4096;
 /// Larger times and offsets would overflow.
@@ -24,9 +26,13 @@ const OFFSET_PREFERENCE: Time = 1_000_000_000;
 /// The longest time for which an actuator node with a working disk applies periods after the saved one.
 const UNSAVED_DURATION_MAX: Time = 2_000_000_000;
 
-/// Timelines by loop id. If several entries have a loop of a shard, the latest counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct SavedPeriods(Vec<TimelineEntry>);
+pub struct SavedPeriods {
+    /// If several have a loop of a shard, the latest counts.
+    entries: Vec<TimelineEntry>,
+    /// Only on an actuator node, and only for the loops that have had a trip.
+    trips: BTreeMap<LoopId, TripHistory>,
+}
 
 /// Returns a hash that differs between boots of the host, and so identifies the origin of the monotonic clock; 0 if it is unknown.
 pub fn read_boot_id() -> u64 {
@@ -66,28 +72,33 @@ impl SavedPeriods {
                 .take_if(|offset| boot_id == 0 || boot_id != copy.boot_id || offset.unsigned_abs() >= TIME_MAX as u64);
             (0..TIME_MAX).contains(&entry.time)
         });
-        Self(copy.entries)
+        Self { entries: copy.entries, trips: copy.trips }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.entries.is_empty()
     }
 
     pub(crate) fn has_loop(&self, loop_id: LoopId) -> bool {
-        self.0.iter().any(|entry| entry.loops.contains(&loop_id))
+        self.entries.iter().any(|entry| entry.loops.contains(&loop_id))
     }
 
     /// Drops the entries of the loops that have been removed, whose ids never return.
     pub(crate) fn retain_loops(&mut self, cluster: &Cluster) {
-        self.0.retain(|entry| {
+        self.entries.retain(|entry| {
             let next_shard =
                 cluster.shards.get(cluster.shards.partition_point(|shard| shard.loops.end <= entry.loops.start));
             next_shard.is_some_and(|shard| have_common_loop(&shard.loops, &entry.loops))
         });
+        self.trips.retain(|&loop_id, _| cluster.has_loop(loop_id));
+    }
+
+    fn get_trips(&self, loop_id: LoopId) -> TripHistory {
+        self.trips.get(&loop_id).copied().unwrap_or_default()
     }
 
     fn select_entries(&self, shard: &Shard) -> impl Iterator<Item = &TimelineEntry> {
-        self.0.iter().filter(|entry| have_common_loop(&entry.loops, &shard.loops))
+        self.entries.iter().filter(|entry| have_common_loop(&entry.loops, &shard.loops))
     }
 
     /// Gives each shard of the replica `node` the latest timeline that any of its loops has.
@@ -119,21 +130,26 @@ impl SavedPeriods {
         mut find_entry: impl FnMut(&Shard) -> Option<TimelineEntry>,
     ) {
         let shards = Vec::from_iter(shards.map(|shard| (&shard.loops, find_entry(shard))));
-        self.0.retain(|entry| {
+        self.entries.retain(|entry| {
             let later_shards = &shards[shards.partition_point(|(loops, _)| loops.end <= entry.loops.start)..];
             let mut owners = later_shards.iter().take_while(|(loops, _)| loops.start < entry.loops.end);
             owners.clone().next().is_none() || owners.any(|(_, new_entry)| new_entry.is_none())
         });
-        self.0.extend(shards.into_iter().filter_map(|(_, entry)| entry));
+        self.entries.extend(shards.into_iter().filter_map(|(_, entry)| entry));
     }
 
     fn encode(&self, cluster_id: &ClusterId, sequence: u64, boot_id: u64) -> Vec<u8> {
         let mut bytes = [&[0; 8][..], MAGIC, &VERSION.to_le_bytes(), cluster_id].concat();
         bytes.extend([sequence, boot_id].map(u64::to_le_bytes).as_flattened());
-        bytes.extend((self.0.len() as u32).to_le_bytes());
-        for TimelineEntry { loops, time, shift, offset } in &self.0 {
+        bytes.extend((self.entries.len() as u32).to_le_bytes());
+        for TimelineEntry { loops, time, shift, offset } in &self.entries {
             bytes.extend([loops.start, loops.end].map(u32::to_le_bytes).as_flattened());
             bytes.extend([*time, *shift, offset.unwrap_or(Time::MIN)].map(i64::to_le_bytes).as_flattened());
+        }
+        bytes.extend((self.trips.len() as u32).to_le_bytes());
+        for (loop_id, trips) in &self.trips {
+            bytes.extend(loop_id.to_le_bytes());
+            bytes.extend(trips.to_bits().to_le_bytes());
         }
         bytes.resize(bytes.len().next_multiple_of(BLOCK_SIZE), 0);
         let checksum = xxh3_64(&bytes[8..]);
@@ -157,14 +173,17 @@ fn decode_copy(
     {
         return Ok(None);
     }
-    if version < VERSION {
+    if version < LOOP_RANGE_VERSION {
         return read_periods(version, reader, context).map(Some);
     }
-    let mut copy = PeriodsCopy { sequence: read_word(reader)?, boot_id: read_word(reader)?, entries: Vec::new() };
+    let mut copy = PeriodsCopy { sequence: read_word(reader)?, boot_id: read_word(reader)?, ..Default::default() };
     for _ in 0..reader.read_u32()? {
         let (loops, time) = (reader.read_u32()?..reader.read_u32()?, read_word(reader)? as Time);
         let (shift, offset) = (read_word(reader)? as Time, read_word(reader)? as Time);
         copy.entries.push(TimelineEntry { loops, time, shift, offset: Some(offset) });
+    }
+    for _ in 0..if version > LOOP_RANGE_VERSION { reader.read_u32()? } else { 0 } {
+        copy.trips.insert(reader.read_u32()?, TripHistory::from_bits(read_word(reader)?));
     }
     Ok(Some(copy))
 }
@@ -182,7 +201,7 @@ fn estimate_applied_time(entry: &TimelineEntry, monotonic: Time) -> Time {
 }
 
 impl AppliedPeriods {
-    /// Gives each shard of `node` the last period that an earlier process may have applied on any of its loops.
+    /// Gives each shard of `node` the last period that an earlier process may have applied on any of its loops, and each loop its trips.
     pub fn read_from_directory(node: &mut Node, data_directory: &Path, monotonic: Time) -> Self {
         let saved = SavedPeriods::read_from_directory(data_directory, &node.cluster, &[]);
         let find_timeline = |shard: &Shard| {
@@ -191,20 +210,30 @@ impl AppliedPeriods {
             Some((shard.id, SavedTimeline { period, ..Default::default() }))
         };
         node.saved_timelines = BTreeMap::from_iter(node.get_shards().filter_map(find_timeline)).into();
+        for (loop_id, trips) in node.list_applied_trips() {
+            trips.restore_history(saved.get_trips(loop_id));
+        }
         Self { saved, writer: PeriodWriter::new(SavedPeriods::get_path(data_directory), node.cluster.id) }
     }
 
-    /// Writes the file if `applied_periods`, which are in the order of the node's shards, have advanced.
+    /// Lists the loops of `node` whose applied trips the file lacks.
+    pub fn list_unsaved_trips(&self, node: &Node) -> impl Iterator<Item = (LoopId, TripHistory)> {
+        let histories = node.list_applied_trips().map(|(loop_id, trips)| (loop_id, trips.get_history()));
+        histories.filter(|&(loop_id, history)| history != self.saved.get_trips(loop_id))
+    }
+
+    /// Writes the file if the trips have changed, or `applied_periods`, which are in the order of the node's shards, have advanced.
     pub fn save_periods(&mut self, node: &Node, applied_periods: &[Period]) -> io::Result<()> {
         let (mut periods, mut applied_periods) = (self.saved.clone(), applied_periods.iter());
         periods.replace_entries(node.get_shards(), |shard| {
             let period = applied_periods.next().filter(|&&period| period > 0)?;
             let (loops, time) = (shard.loops.clone(), node.cluster.settings.timing.get_tick(period + 1));
             // The offset must stay that of the last application, even if the timeline has moved since.
-            let saved_entry = self.saved.0.iter().find(|entry| entry.loops == loops && entry.time == time);
+            let saved_entry = self.saved.entries.iter().find(|entry| entry.loops == loops && entry.time == time);
             let offset = Some(node.timelines[usize::from(shard.id)].get_offset());
             Some(saved_entry.cloned().unwrap_or(TimelineEntry { loops, time, shift: 0, offset }))
         });
+        periods.trips.extend(self.list_unsaved_trips(node));
         if node.cluster.generation > 0 {
             periods.retain_loops(&node.cluster);
         }
@@ -264,7 +293,8 @@ mod tests {
     }
 
     fn create_periods(shard_count: LoopId, time: Time) -> SavedPeriods {
-        SavedPeriods((0..shard_count).map(|index| create_entry(2 * index..2 * index + 2, time)).collect())
+        let entries = (0..shard_count).map(|index| create_entry(2 * index..2 * index + 2, time)).collect();
+        SavedPeriods { entries, trips: [(1, TripHistory::new(3, true, [8, 9]))].into() }
     }
 
     fn call_with_context<Output>(function: impl FnOnce(&PeriodsContext) -> Output) -> Output {
@@ -284,7 +314,10 @@ mod tests {
     fn the_offset_is_valid_only_until_the_next_boot() {
         let periods = create_periods(1, 5);
         let bytes = periods.encode(&CLUSTER_ID, 1, 42);
-        assert_eq!(decode_copy(&bytes, 43).unwrap().0, [TimelineEntry { offset: None, ..periods.0[0].clone() }]);
+        assert_eq!(
+            decode_copy(&bytes, 43).unwrap().entries,
+            [TimelineEntry { offset: None, ..periods.entries[0].clone() }]
+        );
         assert_eq!(decode_copy(&bytes, 42), Some(periods));
     }
 
@@ -300,11 +333,22 @@ mod tests {
     fn the_entry_of_a_split_shard_stays_until_both_parts_have_their_own() {
         let create_shard = |loops| Shard::new(0, vec![], vec![Device::new(loops, vec![0], 1)]);
         let shards = [0..2, 2..4].map(create_shard);
-        let mut periods = SavedPeriods(vec![create_entry(0..4, 1), create_entry(8..9, 1)]);
+        let mut periods =
+            SavedPeriods { entries: vec![create_entry(0..4, 1), create_entry(8..9, 1)], ..Default::default() };
         periods.replace_entries(shards.iter(), |shard| (shard.loops.start == 0).then(|| create_entry(0..2, 2)));
-        assert_eq!(periods.0, [create_entry(0..4, 1), create_entry(8..9, 1), create_entry(0..2, 2)]);
+        assert_eq!(periods.entries, [create_entry(0..4, 1), create_entry(8..9, 1), create_entry(0..2, 2)]);
         periods.replace_entries(shards.iter(), |shard| Some(create_entry(shard.loops.clone(), 3)));
-        assert_eq!(periods.0, [create_entry(8..9, 1), create_entry(0..2, 3), create_entry(2..4, 3)]);
+        assert_eq!(periods.entries, [create_entry(8..9, 1), create_entry(0..2, 3), create_entry(2..4, 3)]);
+    }
+
+    #[test]
+    fn a_file_of_version_4_has_its_entries_and_no_trips() {
+        let path = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/data/release-0.5.0/actuator-periods"));
+        let cluster_id = std::fs::read(path).unwrap()[20..36].try_into().unwrap();
+        let SavedPeriods { entries, trips } =
+            call_with_context(|context| SavedPeriods::read_file(path, &cluster_id, context));
+        let times = Vec::from_iter(entries.into_iter().map(|entry| (entry.loops, entry.time)));
+        assert_eq!((times, trips.len()), (vec![(0..1, 1_799_593_995_220_000_000)], 0));
     }
 
     #[test]
@@ -320,7 +364,7 @@ mod tests {
             std::fs::write(file.path(), periods.map(encode).concat()).unwrap();
             let expected =
                 TimelineEntry { loops: 0..LoopId::MAX, time: (6 + CHECKPOINT_PERIODS) * 10, ..Default::default() };
-            assert_eq!(read_file(file.path()).0, [expected]);
+            assert_eq!(read_file(file.path()).entries, [expected]);
         }
     }
 
@@ -339,7 +383,7 @@ mod tests {
             let checksum = xxh3_64(&bytes[8..]);
             bytes[..8].copy_from_slice(&checksum.to_le_bytes());
             if let Some(periods) = decode(&bytes) {
-                periods.0.iter().for_each(|entry| _ = estimate_applied_time(entry, HOUR));
+                periods.entries.iter().for_each(|entry| _ = estimate_applied_time(entry, HOUR));
                 accepted_count += 1;
             }
         }

@@ -216,7 +216,7 @@ impl CheckpointStore {
     }
 
     /// Only one thread may call it. The first call returns at once, since that thread may have missed a request.
-    pub(crate) fn wait_for_request(&self, timeout: Duration) {
+    pub fn wait_for_request(&self, timeout: Duration) {
         if self.signals.collector.set(std::thread::current()).is_err() {
             std::thread::park_timeout(timeout);
         }

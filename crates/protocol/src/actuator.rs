@@ -2,7 +2,7 @@
 
 use crate::output_tally::{Quorum, Tally};
 use crate::{ACTUATOR_SUSPICION_PERIODS, Clock, Rejection, Settings, Timing};
-use quorumloop_wire::{Epoch, OutputStatement, Period, ReplicaSet, Time};
+use quorumloop_wire::{Epoch, OutputStatement, Period, ReplicaSet, Time, TripHistory};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action<'a> {
@@ -30,6 +30,10 @@ pub struct Actuator {
     action_due_at: Time,
     /// The clock's offset at the last poll.
     offset: Time,
+    /// Of the last application, also by an earlier process, or of a tripped quorum that has followed it in the same period.
+    trips: TripHistory,
+    /// The last period whose quorum lacked the last of those trips, or 0 after a later application.
+    refused_period: Period,
     /// At most one replica.
     suspects: ReplicaSet,
     suspected_until: Period,
@@ -49,6 +53,8 @@ impl Actuator {
             excluded_until: clock.monotonic + settings.timing.delay_bound_ns,
             action_due_at: Time::MAX,
             offset: clock.get_offset(),
+            trips: TripHistory::default(),
+            refused_period: 0,
             suspects: ReplicaSet::EMPTY,
             suspected_until: 0,
             tallies: std::array::from_fn(|_| Tally::new(settings)),
@@ -61,6 +67,12 @@ impl Actuator {
         Self { saved_period, ..self }
     }
 
+    /// Takes the last [`Self::get_trips`] of an earlier process.
+    #[must_use]
+    pub fn with_saved_trips(self, trips: TripHistory) -> Self {
+        Self { trips, ..self }
+    }
+
     /// `replica` must have signed `vote`. Returns false if the vote is repeated or for another period, and so has no effect.
     #[inline]
     pub fn store_vote(&mut self, replica: usize, vote: &OutputStatement, clock: Clock) -> Result<bool, Rejection> {
@@ -68,7 +80,13 @@ impl Actuator {
         tally.check_vote(vote)?;
         let times = self.timing.get_tick(vote.period - 1)..self.timing.get_tick(vote.period + 1);
         let is_open = vote.period >= self.open_period && vote.period > self.saved_period;
-        Ok(is_open && times.contains(&clock.now) && tally.store_vote(replica, vote))
+        // The quorum that was applied may have been that of a second history, which lacks the trip.
+        let may_reveal_trip = vote.trips.is_tripped() && vote.period == self.applied_period && !self.trips.is_tripped();
+        let is_stored = (is_open || may_reveal_trip) && times.contains(&clock.now) && tally.store_vote(replica, vote);
+        if is_stored && may_reveal_trip {
+            self.trips = tally.find_agreed_trip().unwrap_or(self.trips);
+        }
+        Ok(is_stored)
     }
 
     /// Call it when another node has got the index `replica`.
@@ -107,7 +125,13 @@ impl Actuator {
         if period != self.open_period || tally.period != period || !is_new {
             return None;
         }
-        let Quorum { epoch, setpoints, voters } = tally.find_quorum()?;
+        let Quorum { epoch, trips, setpoints, voters } = tally.find_quorum()?;
+        if !trips.may_follow(self.trips) {
+            // The period stays open, because the other 2 replicas may have the trip.
+            self.refused_period = period;
+            return None;
+        }
+        (self.trips, self.refused_period) = (trips, 0);
         (self.open_period, self.applied_period, self.action_due_at) = (period + 1, period, action_due_at);
         if let Some(replica) = tally.find_differing_voter(voters) {
             self.suspects = ReplicaSet::from_replica(replica);
@@ -121,6 +145,18 @@ impl Actuator {
     #[inline]
     pub fn get_applied_period(&self) -> Period {
         self.applied_period
+    }
+
+    /// Returns the history whose last trip every untripped quorum must have. The caller saves each change.
+    #[inline]
+    pub fn get_trips(&self) -> TripHistory {
+        self.trips
+    }
+
+    /// Returns the last period whose quorum lacked that trip, unless there has been an application since.
+    #[inline]
+    pub fn find_refused_period(&self) -> Option<Period> {
+        (self.refused_period != 0).then_some(self.refused_period)
     }
 
     /// Returns the replica, if any, whose votes the caller need not verify, because it has recently signed against an

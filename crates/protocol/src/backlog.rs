@@ -16,6 +16,8 @@ pub struct Backlog {
     pub skipping_loops: LoopSet,
     /// Their last step lacked an artifact. No skipped period would end their backlog, so they propose values as usual.
     pub blocked_loops: LoopSet,
+    /// At most one. In this period its decided step precedes those of the other loops.
+    pub starved_loops: LoopSet,
 }
 
 impl Backlog {

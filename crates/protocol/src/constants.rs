@@ -45,6 +45,8 @@ pub const RECENT_VOTE_PERIODS: Period = 2;
 /// Loops of a shard that can have all their candidates at once. Only slow steps gain from more than one, and a
 /// period has time for few of those.
 pub const SPECULATING_LOOP_COUNT: usize = 8;
+/// A decided step that has waited this long gets a turn ahead of the others. In an overload, its loop could otherwise take no trip.
+pub const STARVED_STEP_PERIODS: Period = 4;
 /// Matching votes on which an actuator applies if some are early. Two are from correct replicas, which is as many
 /// `COMMIT`s as a decision guarantees. Safety depends on this.
 pub const EARLY_VOTE_QUORUM: usize = QUORUM_SIZE;

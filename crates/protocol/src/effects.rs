@@ -2,7 +2,8 @@
 
 use crate::{LoopSet, StepFailure};
 use quorumloop_wire::{
-    Checkpoint, CheckpointId, Input, LoopId, Message, MessageGroup, Period, REPLICA_COUNT, ReplicaSet, Time, Value,
+    Checkpoint, CheckpointId, Epoch, Input, LoopId, Message, MessageGroup, Period, REPLICA_COUNT, ReplicaSet, Time,
+    Value,
 };
 
 pub trait MessageSink {
@@ -17,6 +18,10 @@ pub trait MessageSink {
 pub trait Effects: MessageSink {
     fn report_execution(&mut self, execution: &Execution);
     fn report_event(&mut self, loop_id: LoopId, event: Event);
+    /// Returns the setpoints of every step from `state` without a command's frame, if they depend on nothing else.
+    fn find_trip_setpoints(&self, _state: &[u8]) -> Option<&[f32]> {
+        None
+    }
     /// False keeps the replica from proposing the certified or initial state `base` for a new epoch, because the caller
     /// knows of a later one. The replica still signs what 2 peers propose.
     fn may_start_epoch(&self, _base: &Checkpoint) -> bool {
@@ -89,6 +94,8 @@ pub enum Event<'a> {
     /// The replica may sign a `RESET` for the state after this undecided slot. The readings may be gone, so the input has
     /// only the period, and the value names the frames.
     Carried(&'a Execution<'a>, &'a Value),
+    /// The caller must sign and send the loop's output, which [`Effects::find_trip_setpoints`] has given ahead of the step.
+    TripOutput { epoch: Epoch, period: Period },
     /// The replica votes again, after installing this checkpoint.
     Rejoined { checkpoint_period: Period, signers: ReplicaSet },
     /// The replica forgot everything but its certified checkpoint.

@@ -55,8 +55,8 @@ pub struct LoopExecution {
     /// That of the slot before it, unless the state `is_installed`.
     previous_period: Period,
     is_installed: bool,
-    /// Its setpoints may be signed.
-    pub has_output: bool,
+    /// The period for which its setpoints may be signed. Under a trip it can be that of a later decided slot.
+    pub output_period: Option<Period>,
     /// Present once the next slot is decided. Its value is then the only candidate.
     decision: Option<Speculation>,
     previous_row: u16,
@@ -96,7 +96,7 @@ impl Executor {
             period: 0,
             previous_period: 0,
             is_installed: true,
-            has_output: false,
+            output_period: None,
             decision: None,
             previous_row: index,
             current_row: column_size + index,
@@ -135,6 +135,12 @@ impl Executor {
     #[inline(always)]
     pub fn get_setpoints(&self, index: usize) -> &[f32] {
         self.results.get_setpoints(self.loops[index].current_row)
+    }
+
+    /// Makes `setpoints` the loop's output for `period`, whose step has not been executed.
+    pub fn set_output(&mut self, index: usize, period: Period, setpoints: &[f32]) {
+        self.results.set_setpoints(self.loops[index].current_row, setpoints);
+        self.loops[index].output_period = Some(period);
     }
 
     #[inline(always)]
@@ -251,7 +257,7 @@ impl Executor {
         self.drop_candidates(index, |_| true);
         let execution = &mut self.loops[index];
         (execution.position, execution.period) = (position, period);
-        (execution.has_output, execution.is_installed, execution.decision) = (false, true, None);
+        (execution.output_period, execution.is_installed, execution.decision) = (None, true, None);
         self.results.set_state(execution.current_row, state);
     }
 

@@ -1,10 +1,11 @@
 //! The votes that an actuator holds for one period, and the quorums among them.
 
 use crate::{EARLY_VOTE_QUORUM, Rejection, Settings, allocate_bytes};
-use quorumloop_wire::{Epoch, OutputStatement, Period, REPLICA_COUNT, ReplicaSet, SlotIndex};
+use quorumloop_wire::{Epoch, OutputStatement, Period, REPLICA_COUNT, ReplicaSet, SlotIndex, TripHistory};
 
 pub struct Quorum<'a> {
     pub epoch: Epoch,
+    pub trips: TripHistory,
     pub setpoints: &'a [u8],
     pub voters: ReplicaSet,
 }
@@ -52,9 +53,9 @@ pub struct Tally {
     /// The replicas whose final votes form a quorum, or none.
     final_voters: ReplicaSet,
     has_quorum: bool,
-    final_votes: FirstVotes<Epoch>,
+    final_votes: FirstVotes<(Epoch, TripHistory)>,
     /// Present if [`Settings::early_votes`] is set.
-    early_votes: Option<Box<FirstVotes<(Epoch, SlotIndex)>>>,
+    early_votes: Option<Box<FirstVotes<(Epoch, TripHistory, SlotIndex)>>>,
 }
 
 impl Tally {
@@ -87,7 +88,7 @@ impl Tally {
         }
         let is_first = match (vote.early_slot, &mut self.early_votes) {
             (None, _) => self.store_final_vote(replica, vote),
-            (Some(slot), Some(votes)) => votes.store_vote(replica, (vote.epoch, slot), vote.setpoints),
+            (Some(slot), Some(votes)) => votes.store_vote(replica, (vote.epoch, vote.trips, slot), vote.setpoints),
             (Some(_), None) => false,
         };
         self.has_quorum = !self.final_voters.is_empty() || self.find_early_quorum().is_some();
@@ -97,16 +98,25 @@ impl Tally {
     /// Only the new vote can complete a quorum, so it is the only one that is compared with the others.
     #[inline]
     fn store_final_vote(&mut self, replica: usize, vote: &OutputStatement) -> bool {
-        let is_first = self.final_votes.store_vote(replica, vote.epoch, vote.setpoints);
+        let position = (vote.epoch, vote.trips);
+        let is_first = self.final_votes.store_vote(replica, position, vote.setpoints);
         if is_first {
             let voters = ReplicaSet::from_predicate(|other| {
-                other == replica || self.final_votes.find_vote(other) == Some((vote.epoch, vote.setpoints))
+                other == replica || self.final_votes.find_vote(other) == Some((position, vote.setpoints))
             });
-            if voters.len() >= self.final_quorum {
+            // Past the fault limit two histories can each have a quorum, and then a trip prevails.
+            if voters.len() >= self.final_quorum && (vote.trips.is_tripped() || self.find_agreed_trip().is_none()) {
                 self.final_voters = voters;
             }
         }
         is_first
+    }
+
+    /// Returns the history of the final quorum, if there is one and it is tripped.
+    #[inline]
+    pub fn find_agreed_trip(&self) -> Option<TripHistory> {
+        let (_, trips) = self.final_votes.positions[self.final_voters.iter().next()?]?;
+        trips.is_tripped().then_some(trips)
     }
 
     pub fn discard_votes(&mut self, replica: usize) {
@@ -126,8 +136,8 @@ impl Tally {
     #[inline]
     pub fn find_quorum(&self) -> Option<Quorum<'_>> {
         let Some(voter) = self.final_voters.iter().next() else { return self.find_early_quorum() };
-        let (epoch, setpoints) = self.final_votes.find_vote(voter)?;
-        Some(Quorum { epoch, setpoints, voters: self.final_voters })
+        let ((epoch, trips), setpoints) = self.final_votes.find_vote(voter)?;
+        Some(Quorum { epoch, trips, setpoints, voters: self.final_voters })
     }
 
     /// Returns a replica whose final vote differs from the quorum of `voters`.
@@ -141,11 +151,11 @@ impl Tally {
     #[inline]
     fn find_early_quorum(&self) -> Option<Quorum<'_>> {
         let (early_votes, final_votes) = (self.early_votes.as_ref()?.get_votes(), self.final_votes.get_votes());
-        early_votes.into_iter().flatten().find_map(|vote @ ((epoch, _), setpoints)| {
+        early_votes.into_iter().flatten().find_map(|vote @ ((epoch, trips, _), setpoints)| {
             let voters = ReplicaSet::from_predicate(|replica| {
-                early_votes[replica] == Some(vote) || final_votes[replica] == Some((epoch, setpoints))
+                early_votes[replica] == Some(vote) || final_votes[replica] == Some(((epoch, trips), setpoints))
             });
-            (voters.len() >= EARLY_VOTE_QUORUM).then_some(Quorum { epoch, setpoints, voters })
+            (voters.len() >= EARLY_VOTE_QUORUM).then_some(Quorum { epoch, trips, setpoints, voters })
         })
     }
 }

@@ -213,8 +213,9 @@ impl UnreplicatedService {
             self.setpoint_bytes.clear();
             if result.is_ok() {
                 encode_floats(&state.setpoints, &mut self.setpoint_bytes);
-                self.batch
-                    .add_statement(|bytes| OutputStatement::encode(loop_id, 0, period, None, &state.setpoints, bytes));
+                self.batch.add_statement(|bytes| {
+                    OutputStatement::encode(loop_id, 0, period, Default::default(), None, &state.setpoints, bytes)
+                });
             }
             let frames = &state.inputs[period as usize % 2].frames;
             let identify_frame = |source| hash_frame(period, source, &frames[source]);

@@ -1,9 +1,9 @@
 //! One Ed25519 signature over the Merkle root of many statements.
 
-use crate::merkle::{BATCH_SIZE_MAX, DEPTH_MAX};
+use crate::merkle::{BATCH_SIZE_MAX, DEPTH_MAX, count_path_nodes};
 use crate::{
     ClusterId, DatagramBuffer, DecodeError, Digest, Epoch, Keyring, Kind, LoopId, MerkleTree, NodeId, PAYLOAD_SIZE_MAX,
-    Period, Reader, SlotIndex, VerifyingKey, encode_floats,
+    Period, Reader, SlotIndex, TripHistory, VerifyingKey, encode_floats,
 };
 use arrayvec::ArrayVec;
 
@@ -11,6 +11,8 @@ use arrayvec::ArrayVec;
 pub const BUILDER_BATCH_COUNT: usize = 4;
 const BATCH_BYTE_COUNT_MAX: usize = BATCH_SIZE_MAX * u8::MAX as usize;
 const SIGNATURE_SIZE: usize = 64;
+/// The bytes of a payload that its statements and their path share.
+const STATEMENT_ROOM: usize = PAYLOAD_SIZE_MAX - 4 - SIGNATURE_SIZE;
 /// Size of an encoded [`Proof`] of one statement.
 pub const PROOF_SIZE_MAX: usize = 2 + SIGNATURE_SIZE + DEPTH_MAX * Digest::SIZE;
 const SIGNATURE_CONTEXT: &[u8; 18] = b"quorumloop batch 1";
@@ -21,6 +23,8 @@ pub struct OutputStatement<'a> {
     pub loop_id: LoopId,
     pub epoch: Epoch,
     pub period: Period,
+    /// Of the state after the step.
+    pub trips: TripHistory,
     /// Present in an early vote: the signer has committed the value in ballot 0 of this slot, but not decided it.
     pub early_slot: Option<SlotIndex>,
     /// Little-endian `f32`.
@@ -28,22 +32,27 @@ pub struct OutputStatement<'a> {
 }
 
 impl<'a> OutputStatement<'a> {
-    const FINAL_TYPE: u8 = 1;
-    const EARLY_TYPE: u8 = 3;
+    pub const FINAL_TYPE: u8 = 5;
+    /// The bit of the type that marks an early vote.
+    pub const EARLY_FLAG: u8 = 2;
+    /// The votes in recordings up to version 8 lack this bit, and the field `trips`.
+    pub const TRIPS_FLAG: u8 = 4;
 
     #[inline]
     pub fn encode(
         loop_id: LoopId,
         epoch: Epoch,
         period: Period,
+        trips: TripHistory,
         early_slot: Option<SlotIndex>,
         setpoints: &[f32],
         output: &mut Vec<u8>,
     ) {
-        output.push(if early_slot.is_some() { Self::EARLY_TYPE } else { Self::FINAL_TYPE });
+        output.push(Self::FINAL_TYPE | (u8::from(early_slot.is_some()) * Self::EARLY_FLAG));
         output.extend(loop_id.to_le_bytes());
         output.extend(epoch.to_le_bytes());
         output.extend(period.to_le_bytes());
+        output.extend(trips.to_bits().to_le_bytes());
         if let Some(slot) = early_slot {
             output.extend(slot.to_le_bytes());
         }
@@ -54,12 +63,14 @@ impl<'a> OutputStatement<'a> {
     pub fn parse(statement: &'a [u8]) -> Result<Self, DecodeError> {
         let reader = &mut Reader::new(statement);
         let statement_type = reader.read_u8()?;
-        let is_early = statement_type == Self::EARLY_TYPE;
-        DecodeError::check_field(statement_type == Self::FINAL_TYPE || is_early, "statement_type", statement_type)?;
+        let [is_early, has_trips] = [Self::EARLY_FLAG, Self::TRIPS_FLAG].map(|flag| statement_type & flag != 0);
+        let is_valid = (statement_type | Self::TRIPS_FLAG) & !Self::EARLY_FLAG == Self::FINAL_TYPE;
+        DecodeError::check_field(is_valid, "statement_type", statement_type)?;
         Ok(Self {
             loop_id: reader.read_u32()?,
             epoch: reader.read_number("epoch")?,
             period: reader.read_number("period")?,
+            trips: TripHistory::from_bits(if has_trips { u64::from_le_bytes(reader.read_array()?) } else { 0 }),
             early_slot: is_early.then(|| reader.read_number("slot")).transpose()?,
             setpoints: reader.get_remainder(),
         })
@@ -311,21 +322,22 @@ impl BatchBuilder {
             let SignedTree { tree, root, .. } = &self.signed_trees[index.unwrap_or(self.newest_index)];
             let proof = Proof { leaf_count: root.leaf_count, first_index: 0, signature: &root.signature, path: &[] };
             let batch = SignedBatch { statement_size, statements, proof };
-            // The path of a range has up to two nodes per level.
-            let path_size_max = 2 * leaf_count.next_power_of_two().ilog2() as usize * Digest::SIZE;
-            let capacity = (PAYLOAD_SIZE_MAX - 4 - SIGNATURE_SIZE - path_size_max) / statement_size;
             let mut start = 0;
-            for end in 1..=leaf_count {
-                let is_group_end = is_boundary(&(first + end));
-                if is_group_end || end == leaf_count.min(start + capacity) {
-                    self.payload.clear();
-                    batch.select_range(start..end, tree, |part| part.encode(&mut self.payload));
-                    output.push_datagram(kind, &self.payload);
-                    start = end;
-                }
-                if is_group_end {
+            while start < leaf_count {
+                let statement_count_max = STATEMENT_ROOM / statement_size;
+                let end_max = leaf_count.min(start + statement_count_max);
+                let end_max = (start + 1..end_max).find(|end| is_boundary(&(first + end))).unwrap_or(end_max);
+                let get_size =
+                    |end| (end - start) * statement_size + count_path_nodes(start..end, leaf_count) * Digest::SIZE;
+                let end =
+                    (start + 1..=end_max).rfind(|&end| get_size(end) <= STATEMENT_ROOM).expect("one statement fits");
+                self.payload.clear();
+                batch.select_range(start..end, tree, |part| part.encode(&mut self.payload));
+                output.push_datagram(kind, &self.payload);
+                if is_boundary(&(first + end)) {
                     finish_group(get_recipient(first + end - 1), std::mem::take(&mut signature_count), output);
                 }
+                start = end;
             }
             first += leaf_count;
         }

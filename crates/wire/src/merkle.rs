@@ -21,6 +21,11 @@ pub struct MerkleTree {
     nodes: [Digest; 2 * BATCH_SIZE_MAX + DEPTH_MAX],
 }
 
+/// Returns the length of [`MerkleTree::get_path`] for `leaves` among `leaf_count`.
+pub(crate) fn count_path_nodes(leaves: Range<usize>, leaf_count: usize) -> usize {
+    get_levels(leaf_count, leaves).map(|level| level.get_siblings().count()).sum()
+}
+
 impl Default for MerkleTree {
     fn default() -> Self {
         Self { leaf_count: 0, nodes: [Digest::ABSENT; _] }

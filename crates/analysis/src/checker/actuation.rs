@@ -6,7 +6,7 @@ use crate::recorded_controller::ControllerMatch;
 use crate::report::Check;
 use quorumloop_controller::HeldSetpoints;
 use quorumloop_engine::Cluster;
-use quorumloop_wire::{OutputStatement, Period, ReplicaSet, Time, decode_floats};
+use quorumloop_wire::{OutputStatement, Period, REPLICA_COUNT, ReplicaSet, Time, TripHistory, decode_floats};
 
 /// Two periods of final and early votes from four replicas, and as many again from a faulty one.
 const REFUSABLE_VOTE_COUNT_MAX: usize = 32;
@@ -21,6 +21,10 @@ pub struct Actuation {
     pub is_latch_known: bool,
     /// The next miss has a [`quorumloop_engine::Record::Latched`].
     pub has_recorded_latch: bool,
+    /// Those of the next miss's [`quorumloop_engine::Record::TripMissing`].
+    pub missing_trips: Option<TripHistory>,
+    /// By replica: those of its last vote.
+    voted_trips: [Option<TripHistory>; REPLICA_COUNT],
     /// The recent votes that the actuator may refuse, with their setpoints.
     refusable_votes: Vec<(Vote, Vec<f32>)>,
 }
@@ -52,6 +56,8 @@ impl Actuation {
             held,
             is_latch_known: false,
             has_recorded_latch: false,
+            missing_trips: None,
+            voted_trips: Default::default(),
             refusable_votes: Vec::new(),
         }
     }
@@ -64,6 +70,7 @@ impl Actuation {
     #[inline]
     pub fn store_vote(&mut self, replica: usize, statement: &OutputStatement, current_period: Period) -> Vote {
         let vote = self.votes.store_vote(replica, statement, (), current_period);
+        self.voted_trips[replica] = Some(statement.trips);
         if self.held.may_refuse_setpoints(decode_floats(statement.setpoints)) {
             let is_open = |period| (current_period..=current_period + 1).contains(&period);
             self.refusable_votes.retain(|(stored, _)| is_open(stored.period) && *stored != vote);
@@ -88,6 +95,11 @@ impl Actuation {
             self.held.note_misses(i64::MAX);
         }
         let (quorum, all_replicas) = (context.cluster.settings.get_vote_quorum(), ReplicaSet::from_predicate(|_| true));
+        if let Some(applied) = self.missing_trips.take()
+            && self.voted_trips.iter().flatten().filter(|trips| !trips.may_follow(applied)).count() >= quorum
+        {
+            return true;
+        }
         for (vote, agreed) in self.refusable_votes.iter().filter(|(vote, _)| vote.period == period) {
             let (support, mut held) = (self.votes.find_support(*vote, all_replicas, quorum), self.held.clone());
             if support.signers.len() >= support.get_quorum(quorum) && !held.apply_setpoints(agreed.iter().copied()) {

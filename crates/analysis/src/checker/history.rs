@@ -4,7 +4,7 @@ use super::epoch_log::{EpochLog, ORIGIN_SLOT_COUNT, Slot};
 use super::findings::Context;
 use super::frames::FrameStore;
 use super::outcome::Outcome;
-use super::votes::Vote;
+use super::votes::{Vote, hash_output};
 use crate::recorded_controller::ControllerMatch;
 use crate::report::{Check, Discontinuity, Stage};
 use quorumloop_engine::{Cluster, hash_state};
@@ -19,6 +19,8 @@ const OLD_EPOCH_SLOT_COUNT: usize = 128;
 /// Slots after its last one that a replica can execute when a long pause ends: its log and its window.
 const CATCH_UP_SLOT_COUNT: SlotIndex = 96;
 const CERTIFIED_STATE_COUNT_MAX: usize = 32;
+/// They last for longer than an application waits for its decision.
+const TRIP_OUTPUT_COUNT_MAX: usize = 2 * CATCH_UP_SLOT_COUNT as usize;
 
 #[derive(Clone, Copy)]
 pub struct Application {
@@ -46,6 +48,8 @@ pub struct History {
     carried_slots: VecDeque<(CheckpointId, Outcome)>,
     /// Applications that were recorded before a correct replica's decision.
     unmatched: VecDeque<Application>,
+    /// The recent votes for the trip setpoints that preceded their step, with their signers.
+    trip_outputs: VecDeque<(Vote, ReplicaSet)>,
     initial_state: Vec<u8>,
     /// Periods of the first and the last decided slot of any epoch.
     decided_periods: Option<(Period, Period)>,
@@ -66,6 +70,7 @@ impl History {
             certified_states: VecDeque::new(),
             carried_slots: VecDeque::new(),
             unmatched: VecDeque::new(),
+            trip_outputs: VecDeque::new(),
             initial_state,
             decided_periods: None,
             capacity,
@@ -267,10 +272,28 @@ impl History {
         }
     }
 
+    pub fn store_trip_output(&mut self, replica: usize, (epoch, period): (Epoch, Period), context: &Context) {
+        let mut setpoints = Vec::new();
+        quorumloop_wire::encode_floats(context.cluster.program.get_trip_setpoints(), &mut setpoints);
+        let vote = Vote { period, epoch, output_hash: hash_output(&setpoints) };
+        if let Some((_, signers)) = self.trip_outputs.iter_mut().find(|(other, _)| *other == vote) {
+            *signers = signers.add_replica(replica);
+        } else {
+            self.trip_outputs.truncate(TRIP_OUTPUT_COUNT_MAX - 1);
+            self.trip_outputs.push_front((vote, ReplicaSet::from_replica(replica)));
+        }
+    }
+
+    #[cold]
+    fn get_trip_signers(&self, vote: Vote) -> ReplicaSet {
+        self.trip_outputs.iter().find(|(other, _)| *other == vote).map_or(ReplicaSet::EMPTY, |&(_, signers)| signers)
+    }
+
     /// A correct replica signs only what it recorded as its output.
     #[inline]
     pub fn is_vote_recorded(&self, replica: usize, vote: Vote) -> bool {
         self.find_voted_slot(vote).is_some_and(|slot| slot.output_delays[replica].is_some())
+            || self.get_trip_signers(vote).contains(replica)
     }
 
     /// Reports a vote that is not recorded.
@@ -348,6 +371,15 @@ impl History {
             }
             // A new epoch has replaced the slot, or the recording has ended. No record shows its input.
             if context.periods.contains(&period) {
+                context.count_unverified();
+            }
+            return;
+        }
+        // The step of a trip's output may never have ended. An earlier step must have had that output.
+        if !self.get_trip_signers(application.vote).is_empty() {
+            let logs = self.epochs.iter().filter(|log| log.epoch == application.vote.epoch);
+            let last_slot = logs.flat_map(EpochLog::get_slots).rfind(|slot| slot.outcome.period < period);
+            if last_slot.is_none_or(|slot| slot.outcome.output_hash != application.vote.output_hash) {
                 context.count_unverified();
             }
             return;

@@ -97,6 +97,9 @@ pub struct SignedVote<'a> {
     /// Only in an early vote.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub slot: Option<i64>,
+    /// Absent in recordings up to version 8.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trips: Option<Hex<[u8; 8]>>,
     pub statement: Hex<&'a [u8]>,
     pub leaf_index: usize,
     pub leaf_count: u8,

@@ -162,13 +162,15 @@ fn create_signed_vote<'a>(
     let signed = SignedBatch::parse(&batch.payload).expect("the payload was parsed before it was stored");
     let leaf_index = usize::from(signed.proof.first_index) + index;
     let statement = signed.get_statements().nth(index).expect("the index is that of a statement");
+    let (vote, has_trips) = (OutputStatement::parse(statement).ok()?, statement[0] & OutputStatement::TRIPS_FLAG != 0);
     let (node_id, keys) = find_signer(setup, members, &signed)?;
     Some(SignedVote {
         replica: get_replica_number(node_id),
         node_id,
         public_key: Hex(&keys.signing_key),
         cluster_id: Hex(&setup.cluster.id),
-        slot: OutputStatement::parse(statement).ok().and_then(|vote| vote.early_slot),
+        slot: vote.early_slot,
+        trips: has_trips.then(|| Hex(vote.trips.to_bits().to_le_bytes())),
         statement: Hex(statement),
         leaf_index,
         leaf_count: signed.proof.leaf_count,
@@ -302,6 +304,7 @@ impl<W: Write> Exporter<'_, W> {
                     loop_id,
                     epoch,
                     period: absolute_period,
+                    trips: Default::default(),
                     early_slot: None,
                     setpoints,
                 });

@@ -24,16 +24,48 @@ struct Header {
     /// With [`HAS_REQUEST_ORDER`], these are the bytes of [`OrderedReceipts`].
     receipts: [StoredReceipt; RECEIPT_COUNT_MAX],
     first_version: U64,
-    change_period: I64,
+    change_period: TaggedPeriod,
     last_sequence: U64,
     trip_count: U32,
     receipt_count: u8,
     pending_count: u8,
     started_count: u8,
     flags: u8,
-    epoch: I64,
+    epoch: TaggedPeriod,
     /// [`CommandState::find_next_change`], or an earlier replacement of a covered entry, or 0.
     next_change: I64,
+}
+
+/// A period in the low 48 bits, and one of [`CommandState::trip_tags`] above them.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, Unaligned)]
+#[repr(C)]
+struct TaggedPeriod(U64);
+
+impl TaggedPeriod {
+    const PERIOD_BIT_COUNT: u32 = 48;
+    const PERIOD_MASK: u64 = (1 << Self::PERIOD_BIT_COUNT) - 1;
+
+    #[inline]
+    fn new(period: i64, tag: u16) -> Self {
+        Self((period as u64 & Self::PERIOD_MASK | u64::from(tag) << Self::PERIOD_BIT_COUNT).into())
+    }
+
+    #[inline]
+    fn get_period(self) -> i64 {
+        (self.0.get() & Self::PERIOD_MASK) as i64
+    }
+
+    #[inline]
+    fn get_tag(self) -> u16 {
+        (self.0.get() >> Self::PERIOD_BIT_COUNT) as u16
+    }
+}
+
+impl Header {
+    #[inline]
+    fn get_trip_tags(&self) -> [u16; 2] {
+        [self.epoch.get_tag(), self.change_period.get_tag()]
+    }
 }
 
 const IS_TRIPPED: u8 = 1;
@@ -279,6 +311,13 @@ impl CommandState {
         Header::ref_from_prefix(bytes).is_ok_and(|(header, _)| header.flags & IS_TRIPPED != 0)
     }
 
+    /// Returns [`Self::trip_count`], [`Self::is_tripped`] and [`Self::trip_tags`] of the command part `bytes`.
+    #[inline]
+    pub fn read_trips(bytes: &[u8]) -> (u32, bool, [u16; 2]) {
+        let (header, _) = Header::ref_from_prefix(bytes).expect("bytes is a command part");
+        (header.trip_count.get(), header.flags & IS_TRIPPED != 0, header.get_trip_tags())
+    }
+
     /// True if every step from the command part `bytes` outputs the trip setpoints, until one gets a command's frame.
     #[inline]
     pub fn is_tripped_without_values(bytes: &[u8]) -> bool {
@@ -306,11 +345,12 @@ impl CommandState {
         let kept = find_kept_schedule(bytes, field_count);
         let (receipts, order) = split_receipts(header);
         let state = Self {
-            epoch: header.epoch.get(),
+            epoch: header.epoch.get_period(),
             trip_count: header.trip_count.get(),
+            trip_tags: header.get_trip_tags(),
             is_tripped: header.flags & IS_TRIPPED != 0,
             has_had_command: header.flags & HAS_HAD_COMMAND != 0,
-            change_period: header.change_period.get(),
+            change_period: header.change_period.get_period(),
             last_sequence: header.last_sequence.get(),
             started: started.chunks(entry_size).map(|bytes| decode_entry(bytes, false)).collect::<Option<_>>()?,
             pending: pending.chunks(entry_size).map(|bytes| decode_entry(bytes, true)).collect::<Option<_>>()?,
@@ -356,7 +396,7 @@ impl CommandState {
         *header = Header {
             receipts: header.receipts,
             first_version: self.first_version.into(),
-            change_period: self.change_period.into(),
+            change_period: TaggedPeriod::new(self.change_period, self.trip_tags[1]),
             last_sequence: self.last_sequence.into(),
             trip_count: self.trip_count.into(),
             receipt_count: self.receipts.len() as u8,
@@ -367,7 +407,7 @@ impl CommandState {
                 | (u8::from(self.schedule.is_some()) * HAS_SCHEDULE)
                 | (u8::from(self.schedule.as_ref().is_some_and(|it| it.kept.is_some())) * HAS_KEPT_SCHEDULE)
                 | (u8::from(has_order) * HAS_REQUEST_ORDER),
-            epoch: self.epoch.into(),
+            epoch: TaggedPeriod::new(self.epoch, self.trip_tags[0]),
             next_change: self
                 .find_next_change()
                 .into_iter()
@@ -407,7 +447,7 @@ pub(crate) fn advance_commands(
 ) -> Selection {
     let (header, _) = Header::mut_from_prefix(bytes).expect("bytes is a command part");
     if is_new_epoch {
-        header.epoch = step.period.into();
+        header.epoch = TaggedPeriod::new(step.period, header.epoch.get_tag());
     }
     if !frame.is_empty() || (1..=time.get_interval().earliest).contains(&header.next_change.get()) {
         apply_rules(bytes, fields, frame, time, step);
@@ -428,7 +468,7 @@ pub(crate) fn advance_commands(
     header.flags |= u8::from(values.is_some()) * HAS_HAD_COMMAND;
     Selection {
         values,
-        epoch: header.epoch.get(),
+        epoch: header.epoch.get_period(),
         is_tripped: header.flags & IS_TRIPPED != 0,
         has_had_command: header.flags & HAS_HAD_COMMAND != 0,
     }

@@ -3,8 +3,8 @@
 
 use super::state::{EVENT_ID, SCHEDULE_ENTRY_COUNT};
 use super::{
-    Action, Base, Command, CommandState, ENTRY_COUNT_MAX, Effect, Entry, NO_SIGNER, Receipt, ScheduleState,
-    SequenceRule, Setting, SignerId,
+    Action, Base, Command, CommandState, ENTRY_COUNT_MAX, Effect, Entry, NO_SIGNER, Receipt, RequestOrder,
+    ScheduleState, SequenceRule, Setting, SignerId,
 };
 use crate::{LoopTime, SetTimeError, UTC_MAX};
 
@@ -108,7 +108,7 @@ impl CommandState {
         }
         match &command.action {
             Action::Set(setting) => self.add_setting((command, id), setting, time, step)?,
-            Action::Trip => self.start_trip(None),
+            Action::Trip => self.start_trip(None, step.period),
             Action::Reset if self.is_tripped => {
                 self.started.clear();
                 self.is_tripped = false;
@@ -168,7 +168,7 @@ impl CommandState {
             // Under a program that its sender has not read, the values may not latch, and so run the equipment.
             let is_classified = |base: Base| self.has_kept_program_since(base.version);
             let keeps_values = !command.is_operator_request || command.base.is_some_and(is_classified);
-            self.start_trip(keeps_values.then_some(entry));
+            self.start_trip(keeps_values.then_some(entry), step.period);
             if !keeps_values {
                 self.note_effect(id, Effect::InEffect(step.period));
             }
@@ -338,13 +338,18 @@ impl CommandState {
     }
 
     /// `entry` has the trip's latching values.
-    fn start_trip(&mut self, entry: Option<Entry>) {
+    fn start_trip(&mut self, entry: Option<Entry>, period: i64) {
         self.remove_pending(|_| true);
         self.remove_schedule();
         self.started.take().iter().for_each(|other| self.note_effect(other.id, Effect::Removed));
         self.started.extend(entry.map(|entry| Entry { start: None, expiry: None, fallback: None, ..entry }));
         (self.is_tripped, self.has_had_command) = (true, true);
         self.trip_count = self.trip_count.saturating_add(1);
+        // The commands in earlier recordings set no order, and their states must be reproduced without tags.
+        if self.order != RequestOrder::default() {
+            let tag = xxhash_rust::xxh3::xxh3_64(&period.to_le_bytes()) as u16;
+            self.trip_tags = [tag.max(1), self.trip_tags[0]];
+        }
     }
 
     /// Does what a `step` without a command does. `time` has advanced for it.
@@ -379,7 +384,7 @@ impl CommandState {
             };
             if entry.target.is_latching {
                 self.add_receipt(Receipt { id: EVENT_ID, effect: Effect::InEffect(period) }, period);
-                self.start_trip(Some(entry));
+                self.start_trip(Some(entry), period);
             } else {
                 self.start_entry(entry);
             }

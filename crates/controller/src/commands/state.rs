@@ -23,6 +23,8 @@ pub struct CommandState {
     pub epoch: i64,
     /// The operator's trips so far.
     pub trip_count: u32,
+    /// They identify the last two of those, newest first; 0 is none. An actuator node tells histories apart by them.
+    pub trip_tags: [u16; 2],
     /// An operator's trip is in force. Its latching values, if it has any, are the only entry.
     pub is_tripped: bool,
     /// A command has been in force.

@@ -14,6 +14,11 @@ impl Program {
         &self.law.value_names
     }
 
+    /// Returns the range of [`Self::get_command_bytes`], which a deployed controller shares.
+    pub fn get_command_range(&self) -> std::ops::Range<usize> {
+        self.law.get_command_range()
+    }
+
     /// Returns the command part of `state`, for [`CommandState::decode`].
     #[inline]
     pub fn get_command_bytes<'a>(&self, state: &'a [u8]) -> &'a [u8] {

@@ -151,8 +151,8 @@ impl Program {
     ) -> Result<CommandState, ConversionError> {
         if conversion.retention == Some(Retention::Nothing) && !commands.is_tripped {
             // Without `has_had_command` the loop would count as being commissioned, and skip a reconnection delay.
-            let CommandState { trip_count, has_had_command, .. } = commands;
-            return Ok(CommandState { trip_count, has_had_command, ..CommandState::default() });
+            let CommandState { trip_count, trip_tags, has_had_command, .. } = commands;
+            return Ok(CommandState { trip_count, trip_tags, has_had_command, ..CommandState::default() });
         }
         let is_latching = |target: &Target| {
             let values = self.get_profile(conversion.loop_id).clamp_command(&target.values);

@@ -1,4 +1,4 @@
-//! Saves an actuator node's last applied periods, so that it refuses reused period numbers after a restart too.
+//! Saves an actuator node's last applied periods and trips, so that it refuses reused period numbers and outdated states after a restart too.
 
 use super::actuator_devices::ActuatorDevices;
 use super::telemetry::SharedObserver;
@@ -18,6 +18,8 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 const ALARM_PERIOD_COUNT_MIN: Period = 4;
 const ALARM_CAUSE: &str = "the replicas use period numbers that this node has already applied, so it signals misses \
     until those have passed. To apply them again, stop it and delete the file `periods` in its data directory";
+const MISSING_TRIP_CAUSE: &str = "the replicas run a state that lacks an operator's trip which this node has applied, so it \
+    signals misses. Run `quorumloop trip` and then `quorumloop reset`, and send the commands again, or use `quorumloop restore`";
 
 /// Returns the last period that an earlier process may have applied, or 0.
 fn get_restored_period(node: &Node, shard: &Shard) -> Period {
@@ -50,7 +52,9 @@ pub fn start_saving(
     let (saved_timelines, mut saved_by_shard) = (first_node.saved_timelines.clone(), BTreeMap::new());
     SavingThread::spawn_thread("periods", STOP_TIMEOUT, report_timeout, move |stop_signal| {
         while !is_last {
-            is_last = stop_signal.wait_for_stop(POLL_INTERVAL);
+            // A worker requests a save after each change of a loop's trips.
+            host.get_host().get_store().wait_for_request(POLL_INTERVAL);
+            is_last = stop_signal.wait_for_stop(Duration::ZERO);
             let mut observer = observer.lock_observer();
             let node = Node { saved_timelines: saved_timelines.clone(), ..host.get_host().get_node().clone() };
             let list_periods = |periods: &BTreeMap<ShardId, Period>| {
@@ -72,7 +76,8 @@ pub fn start_saving(
             }
             let is_outdated =
                 has_outdated_period(&saved_periods, &applied_periods, node.cluster.settings.timing.period_ns);
-            if !is_last && !is_outdated && saved_at.elapsed() < PERIOD_SAVE_INTERVAL {
+            let has_unsaved_trips = file.list_unsaved_trips(&node).next().is_some();
+            if !is_last && !is_outdated && !has_unsaved_trips && saved_at.elapsed() < PERIOD_SAVE_INTERVAL {
                 continue;
             }
             for (shard, &applied_period) in node.get_shards().zip(&observed_periods) {
@@ -82,6 +87,10 @@ pub fn start_saving(
                 for loop_id in shard.get_active_loops() {
                     observer.alarms.set_loop_alarm(AlarmKind::PeriodsReused, loop_id, cause.map(String::from));
                 }
+            }
+            for (loop_id, trips) in node.list_applied_trips() {
+                let cause = trips.is_refusing().then(|| MISSING_TRIP_CAUSE.into());
+                observer.alarms.set_loop_alarm(AlarmKind::StateLost, loop_id, cause);
             }
             drop(observer);
             monitor.run_write(|| file.save_periods(&node, &applied_periods));

@@ -286,7 +286,14 @@ impl Observer {
             if (1..period - 1).contains(&votes.applied_period) {
                 self.deadlines.note_resumption(loop_id, clock.monotonic);
             }
-            votes.note_application(&OutputStatement { loop_id, epoch, period, early_slot: None, setpoints });
+            votes.note_application(&OutputStatement {
+                loop_id,
+                epoch,
+                period,
+                trips: Default::default(),
+                early_slot: None,
+                setpoints,
+            });
             let latency = clock.now + delay - timing.get_tick(period);
             self.deadlines.count_application(latency, timing.period_ns, clock.monotonic);
         }

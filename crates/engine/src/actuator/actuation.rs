@@ -6,12 +6,14 @@ use crate::pair_feedback::ReportKind;
 use crate::{Node, Record, SHARD_SIZE_MAX};
 use quorumloop_protocol::{Action, LoopSet, allocate_vector};
 use quorumloop_wire::{
-    DatagramBuffer, FRAME_SIZE_MAX, Kind, LoopId, Period, Sample, Time, decode_floats, encode_floats,
+    DatagramBuffer, FRAME_SIZE_MAX, Kind, LoopId, Period, ReplicaSet, Sample, Time, decode_floats, encode_floats,
 };
 
 /// One worker's buffers.
 pub struct Actuation {
     pub feedback: DatagramBuffer,
+    /// Of the last application.
+    pub last_voters: ReplicaSet,
     feedback_kind: Kind,
     setpoint_bytes: Vec<u8>,
     /// What the loops hold that are about to miss.
@@ -22,6 +24,7 @@ impl Actuation {
     pub fn new(node: &Node) -> Self {
         Self {
             feedback: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
+            last_voters: ReplicaSet::EMPTY,
             feedback_kind: node.device_kind.get_feedback_kind(),
             setpoint_bytes: allocate_vector(FRAME_SIZE_MAX),
             missing_setpoints: Vec::with_capacity(node.get_shard_size_max() * node.cluster.settings.setpoint_count),
@@ -57,6 +60,9 @@ impl Actuation {
             let Some(mut state) = visit.lock_loop(loop_index) else { continue };
             self.poll_loop(lane.shard.loops.start + loop_index as LoopId, &mut state, visit);
             shared.demand.publish_loop(loop_index, &state.actuator);
+            if shared.applied_trips[loop_index].publish_actuator(&state.actuator) {
+                visit.request_save();
+            }
             if is_due {
                 wake_at = wake_at.min(state.actuator.get_wake_time(clock));
             }
@@ -87,6 +93,7 @@ impl Actuation {
                     let deadline = visit.timing.get_tick(period + 1) - visit.clock.get_offset();
                     state.device.apply_setpoints_before(period, deadline, state.held.get_values());
                     (state.silent_until, state.paired_period) = (Time::MIN, state.paired_period.map(|_| period));
+                    self.last_voters = voters;
                     let delay = visit.latest_clock.monotonic - visit.clock.monotonic;
                     visit.block.push_record(&Record::Applied { loop_id, epoch, period, voters, delay, setpoints });
                     self.finish_period(loop_id, period, ReportKind::Applied, state);
@@ -127,6 +134,9 @@ impl Actuation {
         encode_floats(state.held.get_values(), &mut self.setpoint_bytes);
         let setpoints = &self.setpoint_bytes;
         visit.update_block_time();
+        if state.actuator.find_refused_period().is_some_and(|period| (first_period..=last_period).contains(&period)) {
+            visit.block.push_record(&Record::TripMissing { loop_id, trips: state.actuator.get_trips() });
+        }
         if was_latched {
             visit.block.push_record(&Record::Latched { loop_id });
         }

@@ -76,6 +76,11 @@ impl<'a> Visit<'a> {
         self.latest_clock = Clock { now: monotonic + self.clock.get_offset(), monotonic };
     }
 
+    #[cold]
+    pub fn request_save(&mut self) {
+        self.host.request_save();
+    }
+
     #[inline]
     pub fn record_block(&mut self) {
         match &mut self.exchange {

@@ -9,7 +9,9 @@ pub use runs::{ApplicationRow, ApplicationRun, DecisionRun, FrameRun, Item};
 pub use writer::BlockWriter;
 
 use quorumloop_protocol::{Milestones, RestartCause, StepFailure};
-use quorumloop_wire::{CheckpointId, Epoch, LoopId, NodeId, Period, ReplicaSet, SOURCE_COUNT_MAX, Sample, Time};
+use quorumloop_wire::{
+    CheckpointId, Epoch, LoopId, NodeId, Period, ReplicaSet, SOURCE_COUNT_MAX, Sample, Time, TripHistory,
+};
 
 /// Setpoints are little-endian `f32`. Times are on the recording node's shared clock.
 #[derive(Clone, Copy, Debug)]
@@ -61,6 +63,17 @@ pub enum Record<'a> {
     /// The ride-through latch was already closed at the loop's next [`Record::Missed`].
     Latched {
         loop_id: LoopId,
+    },
+    /// The loop's next [`Record::Missed`] had a quorum, whose state lacked the last of the applied `trips`.
+    TripMissing {
+        loop_id: LoopId,
+        trips: TripHistory,
+    },
+    /// A replica signed the trip setpoints for a decided slot before it had executed that.
+    TripOutput {
+        loop_id: LoopId,
+        epoch: Epoch,
+        period: Period,
     },
     /// A replica replaced its state by that of this [`Certificate`](quorumloop_wire::Certificate).
     Installed {

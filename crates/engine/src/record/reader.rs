@@ -43,7 +43,7 @@ impl<'a> Block<'a> {
         (!self.reader.is_empty()).then(|| self.read_item().inspect_err(|_| self.reader = Reader::new(&[])))
     }
 
-    /// Types 1 to 4, 15 and 17 occur only in recordings up to version 3.
+    /// Types 1 to 4, 15 and 17 occur only in recordings up to version 3, and 24 and 25 up to version 8.
     #[inline(always)]
     fn read_item(&mut self) -> Result<Item<'a>, DecodeError> {
         let (reader, now) = (&mut self.reader, self.clock.now);
@@ -56,7 +56,7 @@ impl<'a> Block<'a> {
             22 => return ApplicationRun::decode(reader).map(Item::Applications),
             17 => create_carried_record(DecisionRun::decode_single(reader, now)?)?,
             23 => create_carried_record(DecisionRun::decode(reader, now)?)?,
-            3 | 24 => Record::Votes {
+            3 | 24 | 26 => Record::Votes {
                 replica: reader.read_index("replica", REPLICA_COUNT)?,
                 payload: reader.read_sized_bytes()?,
             },
@@ -90,7 +90,7 @@ impl<'a> Block<'a> {
             12 => Record::Repeated,
             13 => Record::Certified { certificate: reader.read_sized_bytes()? },
             14 => Record::Heard { peer: reader.read_u16()? },
-            15 | 25 => Record::SurplusVotes {
+            15 | 25 | 27 => Record::SurplusVotes {
                 replica: reader.read_index("replica", REPLICA_COUNT)?,
                 payload: reader.read_sized_bytes()?,
             },
@@ -118,6 +118,15 @@ impl<'a> Block<'a> {
                 loop_id: reader.read_u32()?,
                 period: reader.read_number("period")?,
                 lateness: reader.read_number("lateness")?,
+            },
+            51 => Record::TripMissing {
+                loop_id: reader.read_u32()?,
+                trips: quorumloop_wire::TripHistory::from_bits(u64::from_le_bytes(reader.read_array()?)),
+            },
+            52 => Record::TripOutput {
+                loop_id: reader.read_u32()?,
+                epoch: reader.read_number("epoch")?,
+                period: reader.read_number("period")?,
             },
             42 => Record::Latched { loop_id: reader.read_u32()? },
             19 => Record::CommandSaved {

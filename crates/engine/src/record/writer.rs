@@ -99,7 +99,7 @@ impl BlockWriter {
                 self.push_decision(23, decision);
                 &mut *self
             }
-            Record::Votes { replica, payload } => self.put([24, replica as u8]).put_sized(payload),
+            Record::Votes { replica, payload } => self.put([26, replica as u8]).put_sized(payload),
             Record::Missed { loop_id, first_period, period_count, setpoints } => {
                 self.put([5]).put(loop_id.to_le_bytes()).put(first_period.to_le_bytes());
                 self.put(period_count.to_le_bytes()).put_sized(setpoints)
@@ -133,6 +133,12 @@ impl BlockWriter {
             Record::LateOutput { loop_id, period, lateness } => {
                 self.put([50]).put(loop_id.to_le_bytes()).put(period.to_le_bytes()).put(lateness.to_le_bytes())
             }
+            Record::TripMissing { loop_id, trips } => {
+                self.put([51]).put(loop_id.to_le_bytes()).put(trips.to_bits().to_le_bytes())
+            }
+            Record::TripOutput { loop_id, epoch, period } => {
+                self.put([52]).put(loop_id.to_le_bytes()).put(epoch.to_le_bytes()).put(period.to_le_bytes())
+            }
             Record::Latched { loop_id } => self.put([42]).put(loop_id.to_le_bytes()),
             Record::Repeated => self.put([12]),
             Record::Certified { certificate } => self.put([13]).put_sized(certificate),
@@ -147,7 +153,7 @@ impl BlockWriter {
                 return self.health_bytes.extend_from_slice(ages);
             }
             Record::Heard { peer } => self.put([14]).put(peer.to_le_bytes()),
-            Record::SurplusVotes { replica, payload } => self.put([25, replica as u8]).put_sized(payload),
+            Record::SurplusVotes { replica, payload } => self.put([27, replica as u8]).put_sized(payload),
         };
         self.run_key = RunKey::default();
     }

@@ -150,6 +150,17 @@ impl ReplicaService {
         .ok_or(wake_at)
     }
 
+    /// Holds a step without a deadline once per period, while an overload leaves no idle time. Its loop could otherwise take no trip.
+    #[inline]
+    pub(super) fn find_starved_step(&mut self, context: &WorkerContext<()>, now: Time) -> Option<Rank> {
+        if now < self.starved_at || self.suspended_steps.is_empty() {
+            return None;
+        }
+        self.starved_at = now + context.pool.node.cluster.settings.timing.period_ns;
+        self.end_slow_step();
+        self.find_idle_step(context, now).ok()
+    }
+
     /// Returns the most important work that is not urgent or, if there is none, the time at which there will be.
     pub(super) fn find_background_work(
         &mut self,

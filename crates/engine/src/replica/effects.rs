@@ -6,6 +6,7 @@ use crate::{
     BlockWriter, Cluster, CommandMailbox, Decision, Node, Record, SampleQueues, Shard, StartConditions, hash_state,
 };
 use quorumloop_controller::COMMAND_SOURCE;
+use quorumloop_controller::commands::CommandState;
 use quorumloop_protocol::{CHECKPOINT_PERIODS, Effects, Event, Execution, LoopSet, MessageSink};
 use quorumloop_wire::{
     Certificate, Checkpoint, LoopId, Message, MessageGroup, ReplicaSet, Sample, encode_floats, hash_frame,
@@ -132,6 +133,12 @@ impl Effects for VisitEffects<'_> {
         }
     }
 
+    #[inline]
+    fn find_trip_setpoints(&self, state: &[u8]) -> Option<&[f32]> {
+        let program = &self.cluster.program;
+        CommandState::is_tripped_without_values(program.get_command_bytes(state)).then(|| program.get_trip_setpoints())
+    }
+
     fn may_start_epoch(&self, base: &Checkpoint) -> bool {
         self.start_conditions.check_base(base)
     }
@@ -148,6 +155,10 @@ impl Effects for VisitEffects<'_> {
             Event::Rejoined { checkpoint_period, signers } => {
                 self.start_conditions.note_start(loop_id, checkpoint_period);
                 Record::Rejoined { loop_id, checkpoint_period, signers }
+            }
+            Event::TripOutput { epoch, period } => {
+                self.outputs.add_member((loop_id - self.shard.loops.start) as usize);
+                Record::TripOutput { loop_id, epoch, period }
             }
             Event::Restarted(cause) => Record::Restarted { loop_id, cause },
             Event::Stalled { last_period, voters } => Record::Stalled { loop_id, last_period, voters },

@@ -31,7 +31,7 @@ pub use copies::count_standby_workers;
 use copies::{ShardCopies, needs_standbys};
 pub(crate) use effects::VisitEffects;
 use quorumloop_controller::Preemption;
-use quorumloop_protocol::{Clock, OpenedCertificate, Priority, Timing};
+use quorumloop_protocol::{Clock, OpenedCertificate, Priority, STARVED_STEP_PERIODS, Timing};
 use quorumloop_wire::{DatagramBuffer, Kind, LoopId, Time};
 use shard::ReplicaShard;
 use std::sync::Arc;
@@ -55,6 +55,8 @@ struct ReplicaService {
     /// The monotonic time before which no retry is resumed. Retries so take half of the idle time at most, and a loop
     /// that keeps hanging cannot make the kernel throttle a real-time worker.
     retry_at: Time,
+    /// The monotonic time from which a late step gets a time slice although the worker has had no idle time.
+    starved_at: Time,
 }
 
 /// `load_certificate` returns a loop's certificate from the disk. One that cannot be opened is ignored.
@@ -112,6 +114,7 @@ pub fn create_replica_workers<'a>(
         slow_priority: None,
         suspended_steps: SuspendedSteps::new(offered_steps.clone()),
         retry_at: Time::MIN,
+        starved_at: Time::MAX,
     })
 }
 
@@ -342,8 +345,13 @@ impl Service for ReplicaService {
         now: Time,
         host: &mut dyn Host,
     ) -> Result<(), Time> {
+        if let Some(rank) = self.find_starved_step(context, now) {
+            self.resume_step(context, rank, now, host);
+            return Ok(());
+        }
         let work = match self.find_background_work(context, now) {
             Err(wake_at) => {
+                self.starved_at = now + context.pool.node.cluster.settings.timing.get_tick(STARVED_STEP_PERIODS);
                 self.suspended_steps.offer_steps();
                 if self.update_standby(context, now, host) {
                     return Ok(());

@@ -73,7 +73,9 @@ impl QueueHost {
     fn push_quorum(&mut self, period: Period, setpoints: &[f32]) {
         for replica in &self.replicas.clone()[..2] {
             let (mut batch, mut buffer) = (BatchBuilder::default(), DatagramBuffer::new(1));
-            batch.add_statement(|bytes| OutputStatement::encode(0, 1, period, None, setpoints, bytes));
+            batch.add_statement(|bytes| {
+                OutputStatement::encode(0, 1, period, Default::default(), None, setpoints, bytes)
+            });
             batch.sign_batch(Kind::Outputs, &replica.keyring, &mut buffer);
             self.push_datagrams(replica.get_id(), &seal_buffer(buffer, replica, ACTUATOR));
         }
@@ -304,7 +306,9 @@ fn an_actuator_serves_correct_replicas_before_the_flood_of_a_faulty_one() {
     let sign_votes = |replica: &Node, epoch, period| {
         let (mut batch, mut buffer) = (BatchBuilder::default(), DatagramBuffer::new(8));
         for loop_id in 0..LOOP_COUNT as LoopId {
-            batch.add_statement(|bytes| OutputStatement::encode(loop_id, epoch, period, None, &setpoints, bytes));
+            batch.add_statement(|bytes| {
+                OutputStatement::encode(loop_id, epoch, period, Default::default(), None, &setpoints, bytes)
+            });
         }
         batch.sign_batch(Kind::Outputs, &replica.keyring, &mut buffer);
         buffer
@@ -548,7 +552,9 @@ fn deliver_batches(senders: &[NodeId], alter_payload: fn(&mut [u8])) -> (usize, 
     for replica in senders.iter().map(|&id| create_node(&cluster, id)) {
         let (mut batch, [mut signed, mut altered]) = (BatchBuilder::default(), [16; 2].map(DatagramBuffer::new));
         for loop_id in 0..200 {
-            batch.add_statement(|bytes| OutputStatement::encode(loop_id, 1, FIRST_PERIOD, None, &setpoints, bytes));
+            batch.add_statement(|bytes| {
+                OutputStatement::encode(loop_id, 1, FIRST_PERIOD, Default::default(), None, &setpoints, bytes)
+            });
         }
         batch.sign_batch(Kind::Outputs, &replica.keyring, &mut signed);
         for (kind, mut payload) in signed.get_payloads().map(|(kind, payload)| (kind, payload.to_vec())) {
@@ -569,6 +575,6 @@ fn an_actuator_verifies_each_batch_of_only_two_replicas() {
 
 #[test]
 fn datagrams_with_one_signature_and_different_roots_cost_one_verification() {
-    let alter_first_setpoint = |payload: &mut [u8]| payload[2 + 21] ^= 1;
+    let alter_first_setpoint = |payload: &mut [u8]| payload[2 + 29] ^= 1;
     assert_eq!(deliver_batches(&[2, 3], alter_first_setpoint), (4, 0));
 }

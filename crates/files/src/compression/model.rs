@@ -5,13 +5,13 @@
 //! Every prediction is part of the file format, so a change here needs a new version.
 
 use super::{Coder, Column, truncate_bits};
-use quorumloop_wire::{Period, SOURCE_COUNT_MAX, hash_frame, truncate_frame_digest};
+use quorumloop_wire::{OutputStatement, Period, SOURCE_COUNT_MAX, hash_frame, truncate_frame_digest};
 
 const BLOCK_ENTRY_TYPE: u8 = 1;
 /// The type, the node, the shard and the size.
 const BLOCK_ENTRY_HEADER_SIZE: usize = 9;
-const FINAL_STATEMENT_TYPE: u8 = 1;
-const EARLY_STATEMENT_TYPE: u8 = 3;
+/// The type, the loop, the epoch and the period.
+const STATEMENT_KEY_SIZE: usize = 21;
 /// Above any row of a valid record. It bounds the memory of a [`RowTable`].
 const ROW_SIZE_MAX: usize = 512;
 /// The flags, the execution count and three milestones.
@@ -61,6 +61,7 @@ struct LastFrame {
 struct LoopModel {
     epoch: u64,
     slot: u64,
+    trips: u64,
     setpoints: RecentValues,
     /// The part of a decision without a run that correct replicas have in common.
     outcomes: RecentValues,
@@ -117,6 +118,8 @@ struct LastFields {
     period: u64,
     setpoint_size: u64,
     delay: u64,
+    /// The last vote had the field `trips`.
+    has_trips: bool,
     decision_trailer: [u8; DECISION_TRAILER_SIZE],
 }
 
@@ -191,6 +194,11 @@ pub struct Model {
     statements: RowTable,
 }
 
+/// Returns that of a final vote.
+fn get_statement_type(has_trips: bool) -> u8 {
+    OutputStatement::FINAL_TYPE ^ (u8::from(!has_trips) * OutputStatement::TRIPS_FLAG)
+}
+
 /// Transfers a number that is predicted to equal `last`, and stores it there.
 #[inline(always)]
 fn transfer_update<const SIZE: usize>(coder: &mut impl Coder, column: Column, last: &mut u64) -> u64 {
@@ -218,9 +226,10 @@ fn find_record_layout(record_type: u8) -> Option<(usize, bool)> {
         11 => (7, false),
         12 => (0, false),
         14 => (2, false),
-        19 | 41 => (20, false),
+        19 | 41 | 52 => (20, false),
         40 => (13, true),
         42 => (4, false),
+        51 => (12, false),
         43 | 255 => (8, false),
         _ => return None,
     })
@@ -238,7 +247,7 @@ impl Model {
         let monotonic = coder.transfer_number::<8>(Column::Times, now.wrapping_sub(self.last.clock_offset));
         self.last.clock_offset = now.wrapping_sub(monotonic);
         while coder.get_position() < size {
-            // Types 1 to 4, 15 and 17 are those of recordings up to version 3.
+            // Types 1 to 4, 15 and 17 are those of recordings up to version 3, and 24 and 25 up to version 8.
             match coder.transfer_byte() {
                 1 => {
                     coder.transfer_byte();
@@ -249,8 +258,9 @@ impl Model {
                 20 | 23 => self.transfer_decision_run(coder, size),
                 21 => self.transfer_frame_run(coder, size),
                 22 => self.transfer_application_run(coder, size),
-                3 | 15 => self.transfer_votes::<false>(coder),
-                24 | 25 => self.transfer_votes::<true>(coder),
+                3 | 15 => self.transfer_votes::<false, false>(coder),
+                24 | 25 => self.transfer_votes::<true, false>(coder),
+                26 | 27 => self.transfer_votes::<true, true>(coder),
                 4 => self.transfer_application(coder),
                 5 => self.transfer_miss(coder),
                 10 => self.transfer_late_hop(coder),
@@ -355,11 +365,15 @@ impl Model {
             model.setpoints.transfer_setpoints(coder, setpoint_size);
             coder.transfer_hash();
             row.copy_from_slice(coder.get_bytes_from(start));
-            let statement = self.statements.open_row(period, index, 21 + setpoint_size);
-            statement[0] = FINAL_STATEMENT_TYPE;
+            let (trips, has_trips) = (model.trips.to_le_bytes(), self.last.has_trips);
+            let setpoint_offset = STATEMENT_KEY_SIZE + if has_trips { trips.len() } else { 0 };
+            let statement = self.statements.open_row(period, index, setpoint_offset + setpoint_size);
+            statement[0] = get_statement_type(has_trips);
             statement[1..13].copy_from_slice(&row[..12]);
-            statement[13..21].copy_from_slice(&period.to_le_bytes());
-            statement[21..].copy_from_slice(&row[row_size - 8 - setpoint_size..row_size - 8]);
+            statement[13..STATEMENT_KEY_SIZE].copy_from_slice(&period.to_le_bytes());
+            statement[STATEMENT_KEY_SIZE..setpoint_offset]
+                .copy_from_slice(&trips[..setpoint_offset - STATEMENT_KEY_SIZE]);
+            statement[setpoint_offset..].copy_from_slice(&row[row_size - 8 - setpoint_size..row_size - 8]);
         }
     }
 
@@ -376,7 +390,7 @@ impl Model {
         }
     }
 
-    fn transfer_votes<const USES_TABLE: bool>(&mut self, coder: &mut impl Coder) {
+    fn transfer_votes<const USES_TABLE: bool, const HAS_TRIPS: bool>(&mut self, coder: &mut impl Coder) {
         coder.transfer_byte();
         let size = transfer_size(coder);
         let end = coder.get_position() + size;
@@ -387,11 +401,15 @@ impl Model {
             if statement_end > end {
                 break;
             }
-            let is_early = coder.transfer_byte() == EARLY_STATEMENT_TYPE;
+            let is_early = coder.transfer_byte() == get_statement_type(HAS_TRIPS) | OutputStatement::EARLY_FLAG;
+            self.last.has_trips = HAS_TRIPS;
             let index = self.loops.transfer_index(coder);
             let model = &mut self.loops.models[index];
             transfer_update::<8>(coder, Column::Structure, &mut model.epoch);
             transfer_update::<8>(coder, Column::Structure, &mut self.last.period);
+            if HAS_TRIPS {
+                transfer_update::<8>(coder, Column::Structure, &mut model.trips);
+            }
             if is_early {
                 transfer_update::<8>(coder, Column::Structure, &mut model.slot);
             }

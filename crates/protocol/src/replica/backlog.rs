@@ -2,7 +2,7 @@
 //! See `journal/rejoin-limits.md`.
 
 use super::Replica;
-use crate::OFFER_PERIODS;
+use crate::{LoopSet, OFFER_PERIODS, Priority, STARVED_STEP_PERIODS};
 
 impl Replica {
     /// True if 2 replicas have signed a checkpoint that the loop has neither computed nor adopted.
@@ -16,6 +16,25 @@ impl Replica {
         let checkpoint_period = self.checkpoint_schedule.get_checkpoint_period(index, self.log.heads[index].period);
         let age_max = if self.has_newer_signatures(index) { OFFER_PERIODS } else { 1 };
         checkpoint_period > self.executor.loops[index].period && self.period - checkpoint_period <= age_max
+    }
+
+    /// The loop, if any, whose decided step the caller must start first.
+    #[inline]
+    pub fn get_starved_loops(&self) -> LoopSet {
+        self.backlog.starved_loops
+    }
+
+    /// Call at each tick. The period selects the loop, so that the replicas free the same one for its next slot.
+    pub(super) fn select_starved_loop(&mut self) {
+        let waiting_loops = self.backlog.lasting_loops & self.executor.get_waiting_loops(Priority::Decided);
+        let is_starved = |index: usize| {
+            let next_slot = self.executor.loops[index].position.slot + 1;
+            self.log.find_entry(index, next_slot).is_some()
+                && self.period - self.log.get_entry(index, next_slot).1.period >= STARVED_STEP_PERIODS
+        };
+        let loops = (waiting_loops - self.backlog.blocked_loops).select_members(is_starved);
+        let first_index = self.period.rem_euclid(self.progress.len() as i64) as usize;
+        self.backlog.starved_loops = loops.into_iter().min_by_key(|&index| index < first_index).into_iter().collect();
     }
 
     /// Call after the decisions have been logged and their finished steps applied.

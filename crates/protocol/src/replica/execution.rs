@@ -4,11 +4,12 @@ use super::Replica;
 use crate::agreement::{CandidateValue, get_loop_index};
 use crate::executor::LoopExecution;
 use crate::{
-    Effects, Execution, ExecutionMode, LoopSet, Priority, RestartCause, SPECULATING_LOOP_COUNT, SlotSet, StepFailure,
-    StepJob,
+    Effects, Event, Execution, ExecutionMode, LoopSet, Priority, RestartCause, SPECULATING_LOOP_COUNT, SlotSet,
+    StepFailure, StepJob,
 };
 use quorumloop_wire::{
     CheckpointId, Epoch, Input, LoopId, OutputStatement, Period, PrefetchRange, SOURCE_COUNT_MAX, SlotIndex,
+    TripHistory,
 };
 
 /// Setpoints that the replica vouches for.
@@ -20,13 +21,15 @@ pub struct Output<'a> {
     /// The undecided slot, in an early vote.
     pub early_slot: Option<SlotIndex>,
     pub setpoints: &'a [f32],
+    /// It has the operator's trips as of that period.
+    pub state: &'a [u8],
 }
 
 impl Output<'_> {
-    /// Appends the statement to sign.
+    /// Appends the statement to sign. `trips` are those of [`Self::state`].
     #[inline]
-    pub fn encode(&self, bytes: &mut Vec<u8>) {
-        OutputStatement::encode(self.loop_id, self.epoch, self.period, self.early_slot, self.setpoints, bytes);
+    pub fn encode(&self, trips: TripHistory, bytes: &mut Vec<u8>) {
+        OutputStatement::encode(self.loop_id, self.epoch, self.period, trips, self.early_slot, self.setpoints, bytes);
     }
 }
 
@@ -149,16 +152,10 @@ impl Replica {
     pub fn list_outputs(&self, loops: LoopSet) -> impl Iterator<Item = Output<'_>> {
         let timely_period = self.get_first_timely_period();
         loops.into_iter().filter_map(move |index| {
-            let LoopExecution { position: CheckpointId { epoch, .. }, period, has_output, .. } =
-                self.executor.loops[index];
-            let (loop_id, setpoints) = (self.get_loop_id(index), self.executor.get_setpoints(index));
-            (has_output && period >= timely_period).then_some(Output {
-                loop_id,
-                epoch,
-                period,
-                early_slot: None,
-                setpoints,
-            })
+            let LoopExecution { position: CheckpointId { epoch, .. }, output_period, .. } = self.executor.loops[index];
+            let period = output_period.filter(|&period| period >= timely_period)?;
+            let (setpoints, state) = (self.executor.get_setpoints(index), self.executor.get_state(index));
+            Some(Output { loop_id: self.get_loop_id(index), epoch, period, early_slot: None, setpoints, state })
         })
     }
 
@@ -204,10 +201,10 @@ impl Replica {
         // While execution lags, the candidates are those of an earlier slot.
         (loops - self.get_fenced_loops() - self.unexecuted_loops).into_iter().filter_map(move |index| {
             let (value, period) = self.agreement.find_initial_commit(self.agreement.get_open_slot(index))?;
-            let setpoints =
-                self.executor.find_eager_result(index, &value).filter(|_| period >= timely_period)?.1.ok()?;
+            let (state, result) = self.executor.find_eager_result(index, &value).filter(|_| period >= timely_period)?;
+            let setpoints = result.ok()?;
             let (loop_id, head) = (self.get_loop_id(index), self.log.heads[index].position);
-            Some(Output { loop_id, epoch: head.epoch, period, early_slot: Some(head.slot + 1), setpoints })
+            Some(Output { loop_id, epoch: head.epoch, period, early_slot: Some(head.slot + 1), setpoints, state })
         })
     }
 
@@ -230,7 +227,7 @@ impl Replica {
             }
             let is_voted = entry.is_voted && voting_loops.contains(index);
             let has_output = is_voted && failure.is_none();
-            self.executor.loops[index].has_output = has_output;
+            self.executor.loops[index].output_period = has_output.then_some(row.period);
             let is_new_interval = schedule.get_checkpoint_period(index, row.period) > previous_period;
             let evidence = (is_new_interval && is_voted).then(|| {
                 self.recoveries.get(index + 2).inspect(|later| later.checkpoints.prefetch_fields());
@@ -258,6 +255,26 @@ impl Replica {
                 self.note_checkpoint_change(index);
             }
             self.start_next_decision(index);
+        }
+    }
+
+    /// Gives a tripped loop the output of its last decided slot without waiting for the steps, which may overload the workers.
+    pub(super) fn advance_trip_outputs(&mut self, effects: &mut impl Effects) {
+        for index in self.unexecuted_loops {
+            let (head, execution) = (self.log.heads[index], &self.executor.loops[index]);
+            let Some(setpoints) = effects.find_trip_setpoints(self.executor.get_state(index)) else { continue };
+            let is_due = head.period >= self.get_first_timely_period() && execution.output_period != Some(head.period);
+            // A command's frame can be a reset, or a trip with values.
+            let has_no_command = |slot| self.log.get_input(index, slot).frames[SOURCE_COUNT_MAX - 1].is_empty();
+            if is_due
+                && self.is_voting(index)
+                && self.log.get_entry(index, head.position.slot).0.is_voted
+                && (execution.position.slot + 1..=head.position.slot).all(has_no_command)
+            {
+                self.executor.set_output(index, head.period, setpoints);
+                let event = Event::TripOutput { epoch: head.position.epoch, period: head.period };
+                effects.report_event(self.get_loop_id(index), event);
+            }
         }
     }
 

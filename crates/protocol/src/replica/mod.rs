@@ -342,6 +342,7 @@ impl Replica {
         self.drop_obsolete_requests();
         self.send_fetches(effects);
         self.report_rejoins(effects);
+        self.advance_trip_outputs(effects);
         self.wake_at = self.find_next_timer();
     }
 

@@ -52,6 +52,7 @@ impl Replica {
         });
         self.incomplete_loops = LoopSet::EMPTY;
         self.backlog.enter_period(self.unexecuted_loops);
+        self.select_starved_loop();
         self.executor.repeat_running_steps(self.backlog.blocked_loops, &[]);
         self.fetch_window.enter_period(period != last_period + 1);
 

@@ -32,7 +32,14 @@ impl Device {
         let clock = self.timeline.convert_clock(Clock { now: clock.now + self.clock_error, ..clock });
         let (clock, period) = (Clock { now: clock.now + self.jump, ..clock }, period + TIMING.get_period(self.jump));
         for &(replica, setpoints) in votes {
-            let vote = OutputStatement { loop_id: 0, epoch: 1, period, early_slot: None, setpoints };
+            let vote = OutputStatement {
+                loop_id: 0,
+                epoch: 1,
+                period,
+                trips: Default::default(),
+                early_slot: None,
+                setpoints,
+            };
             self.actuator.store_vote(replica, &vote, clock).unwrap();
         }
         while let Some(action) = self.actuator.poll_action(clock) {
@@ -96,7 +103,14 @@ fn one_replica_cannot_apply_by_repeating_or_changing_its_vote() {
 #[test]
 fn votes_of_different_epochs_or_sizes_do_not_match() {
     let (mut device, clock) = (Device::start_at(START, 0), create_clock(START + 1, 1));
-    let vote = OutputStatement { loop_id: 0, epoch: 2, period: START + 1, early_slot: None, setpoints: b"true" };
+    let vote = OutputStatement {
+        loop_id: 0,
+        epoch: 2,
+        period: START + 1,
+        trips: Default::default(),
+        early_slot: None,
+        setpoints: b"true",
+    };
     device.actuator.store_vote(0, &vote, clock).unwrap();
     let long_vote = OutputStatement { setpoints: b"truetrue", ..vote };
     assert_eq!(device.actuator.store_vote(2, &long_vote, clock), Err(Rejection::Malformed));

@@ -10,7 +10,7 @@ const PERIOD: Period = EPOCH + 1;
 type Vote = (usize, Option<SlotIndex>, &'static [u8; 4]);
 
 fn create_statement((_, early_slot, setpoints): Vote) -> OutputStatement<'static> {
-    OutputStatement { loop_id: 0, epoch: EPOCH, period: PERIOD, early_slot, setpoints }
+    OutputStatement { loop_id: 0, epoch: EPOCH, period: PERIOD, trips: Default::default(), early_slot, setpoints }
 }
 
 /// Returns the voters of the application, or none.

@@ -91,6 +91,8 @@ pub struct Recorder {
     pub values: Vec<(LoopId, Value)>,
     pub evidence: Vec<Evidence>,
     pub install_count: usize,
+    /// Every state counts as tripped while these are present.
+    pub trip_setpoints: Option<[f32; 1]>,
     pub stall_alarm_count: usize,
 }
 
@@ -112,6 +114,10 @@ impl Effects for Recorder {
         self.values.push((execution.loop_id, execution.input.compute_value()));
         self.evidence.extend(execution.evidence);
         self.output_periods.extend(execution.is_output.then_some(execution.input.period));
+    }
+
+    fn find_trip_setpoints(&self, _: &[u8]) -> Option<&[f32]> {
+        self.trip_setpoints.as_ref().map(|setpoints| &setpoints[..])
     }
 
     fn report_event(&mut self, _: LoopId, event: Event) {

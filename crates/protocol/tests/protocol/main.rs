@@ -2,6 +2,7 @@
 
 mod actuator;
 mod agreement;
+mod applied_trips;
 mod ballots;
 mod bit_set;
 mod candidates;

@@ -97,10 +97,12 @@ fn a_trip_stays_latched_through_a_new_epoch_from_old_disks_and_an_actuator_resta
     let actuator = ["at_ms = 100, kind = 'restart', node = 'actuators'"];
     // After its expiry the command asks for power again, so only the latch keeps the site off.
     let command = "at_ms = 20, duration_ms = 20, values = [0, 0, 3], fallback = [500, 0, 1]";
-    // Once both have forgotten the trip, it continues as that of the unknown state.
-    for (faults, epoch_count, last_mode) in
-        [(replicas.to_vec(), 1, TRIP), (actuator.to_vec(), 0, TRIP), ([&replicas[..], &actuator].concat(), 1, 4.0)]
-    {
+    // The actuator node refuses a state without the trip. Once both have forgotten it, it continues as that of the unknown state.
+    for (faults, epoch_count, last_call) in [
+        (replicas.to_vec(), 1, (false, TRIP)),
+        (actuator.to_vec(), 0, (true, TRIP)),
+        ([&replicas[..], &actuator].concat(), 1, (true, 4.0)),
+    ] {
         let trace = Trace::simulate_text(&format_commands(700, &faults, &[command]));
         let report = trace.expect_clean();
         assert!(report.missed_count > 0 && report.discontinuities.len() == epoch_count, "{report}");
@@ -109,7 +111,7 @@ fn a_trip_stays_latched_through_a_new_epoch_from_old_disks_and_an_actuator_resta
             assert!(actuation.setpoints[..2] == [0.0; 2] && actuation.setpoints[2] != RUN, "{actuation:?}");
         }
         let last = actuations.last().unwrap();
-        assert!(last.is_applied && last.setpoints[2] == last_mode, "{last:?}");
+        assert_eq!((last.is_applied, last.setpoints[2]), last_call);
     }
 }
 
@@ -267,7 +269,8 @@ fn a_new_epoch_without_readings_keeps_the_held_trip_and_starts_none() {
         let actuations = trace.get_actuations();
         assert!(actuations[10..].iter().all(|actuation| (actuation.setpoints[2] == TRIP) == (mode == TRIP)));
         assert!(!actuations[240].is_applied, "the unknown-state setpoints have replaced what the actuator held");
-        assert!(actuations.last().is_some_and(|last| last.is_applied && last.setpoints[2] == mode));
+        // The empty disks lack the operator's trip, so the actuator node holds that through misses.
+        assert_eq!(actuations.last().map(|last| (last.is_applied, last.setpoints[2])), Some((mode == RUN, mode)));
     }
 }
 

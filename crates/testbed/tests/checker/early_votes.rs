@@ -55,7 +55,7 @@ fn promise_1_rejects_early_votes_of_different_slots() {
     let trace = HEALTHY.edit_records(|origin, record| match record {
         // The slot of the first statement.
         Record::Votes { payload, .. } if origin.period == PERIOD && !is_planted => {
-            (*payload, is_planted) = (flip_bit(payload, 23), true);
+            (*payload, is_planted) = (flip_bit(payload, 31), true);
         }
         _ => {}
     });

@@ -62,10 +62,11 @@ fn hash_parts(parts: &[&[u8]]) -> Vec<u8> {
 fn verify_vote(applied: &Value, vote: &Value) -> bool {
     let slot = vote["slot"].as_u64();
     let statement = [
-        &[if slot.is_some() { 3 } else { 1 }][..],
+        &[if slot.is_some() { 7 } else { 5 }][..],
         &(get_number(&applied["loop"]) as u32).to_le_bytes(),
         &get_number(&applied["epoch"]).to_le_bytes(),
         &get_number(&applied["absolute_period"]).to_le_bytes(),
+        &decode_hex(&vote["trips"]),
         &Vec::from_iter(slot.into_iter().flat_map(u64::to_le_bytes)),
         &encode_floats(&applied["setpoints"]),
     ]

@@ -167,6 +167,19 @@ fn an_overload_is_signalled_and_service_resumes_when_it_ends() {
 }
 
 #[test]
+fn a_trip_reaches_every_loop_while_the_steps_overload_the_workers() {
+    for (seed, extra_step_us) in [(0, 120), (1, 210), (2, 210), (3, 500)] {
+        let keys = format!(
+            "seed = {seed}; duration_ms = 1600; loop_count = 24; worker_count = 1; shard_count = 1; controller = 'inverter'; \
+             load = [{{ extra_step_us = {extra_step_us}, at_ms = 20 }}]; trip = [{{ at_ms = 400 }}]"
+        );
+        let run = Run::simulate(&keys, NO_FAULT);
+        let is_tripped = |loop_id: &u32| run.get_setpoints(*loop_id).values().any(|setpoints| setpoints[2] == 3.0);
+        assert_eq!(Vec::from_iter((0..24).filter(|loop_id| !is_tripped(loop_id))), [0; 0], "{run}");
+    }
+}
+
+#[test]
 fn two_hundred_inverter_loops_meet_every_deadline_through_the_built_in_faults() {
     let faults = [
         "kind = 'equivocate', node = 'replica3', duration_ms = 60",

@@ -31,7 +31,7 @@ pub fn can_apply(votes: &[Votes; BYZANTINE], value: Proposal) -> bool {
         let (mut actuator, clock) = (Actuator::new(&settings, create_clock(value.period - 1)), create_clock(value.period));
         for (replica, early_slot, value) in correct_votes.clone().chain([(BYZANTINE, lie_slot, value)]) {
             let setpoints = &get_setpoints(value);
-            let vote = OutputStatement { loop_id: 0, epoch: 0, period: value.period, early_slot, setpoints };
+            let vote = OutputStatement { loop_id: 0, epoch: 0, period: value.period, trips: Default::default(), early_slot, setpoints };
             actuator.store_vote(replica, &vote, clock).expect("the vote fits the settings");
         }
         matches!(actuator.poll_action(clock), Some(Action::Apply { setpoints, .. }) if setpoints == get_setpoints(value))

@@ -33,7 +33,8 @@ impl EarlyVoteTraffic {
         let OutputStatement { loop_id, epoch, period, early_slot, setpoints, .. } = vote;
         let early_slot = self.random.draw_item(&[early_slot, early_slot, None, early_slot.map(|slot| slot + 1)]);
         let setpoints = if self.random.draw_chance(90) { decode_floats(setpoints).collect() } else { vec![0.5; 2] };
-        let encode = |bytes: &mut _| OutputStatement::encode(loop_id, epoch, period, early_slot, &setpoints, bytes);
+        let encode =
+            |bytes: &mut _| OutputStatement::encode(loop_id, epoch, period, vote.trips, early_slot, &setpoints, bytes);
         Packet::new(Kind::EarlyOutputs, None, index, encode)
     }
 }

@@ -132,6 +132,7 @@ impl Effects for Outbox {
         let Some(index) = self.find_schedule_index(loop_id) else { return };
         let state = &mut self.loops[index];
         let effect = match event {
+            Event::TripOutput { .. } => unreachable!("the swarm's states have no trips"),
             Event::Rejoined { .. } => return,
             Event::Stalled { .. } => Effect::Stalled,
             Event::Carried(execution, value) => Effect::Carried(Executed {

@@ -227,12 +227,12 @@ impl<'a> Process<'a> {
             if std::mem::take(&mut self.outbox.loops[index].has_output)
                 && let Some(output) = self.replica.find_output(schedule.loop_index)
             {
-                let vote = Packet::new(Kind::Outputs, None, own, |bytes| output.encode(bytes));
+                let vote = Packet::new(Kind::Outputs, None, own, |bytes| output.encode(Default::default(), bytes));
                 self.outbox.effects.push((index, Effect::Vote(vote)));
             }
             if early_loops.contains(schedule.loop_index) {
                 let output = self.replica.take_early_output(schedule.loop_index).expect("the loop has an early vote");
-                let vote = Packet::new(Kind::EarlyOutputs, None, own, |bytes| output.encode(bytes));
+                let vote = Packet::new(Kind::EarlyOutputs, None, own, |bytes| output.encode(Default::default(), bytes));
                 self.outbox.effects.push((index, Effect::EarlyVote(vote)));
             }
         }

@@ -37,6 +37,10 @@ impl ShardChecker {
                 let index = self.create_loop_indexer(visit)(loop_id)?;
                 self.loops[index].get_actuation(visit.role).has_recorded_latch = true;
             }
+            Record::TripMissing { loop_id, trips } => {
+                let index = self.create_loop_indexer(visit)(loop_id)?;
+                self.loops[index].get_actuation(visit.role).missing_trips = Some(trips);
+            }
             _ => bail!("an actuator node cannot record {record:?}"),
         }
         Ok(())

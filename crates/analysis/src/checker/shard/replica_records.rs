@@ -65,6 +65,11 @@ impl ShardChecker {
                     facts.stall_alarms.add_member(index);
                 }
             }
+            Record::TripOutput { loop_id, epoch, period } => {
+                let index = self.get_loop_index(loop_id)?;
+                let context = &mut self.reporter.open_context(loop_id, statistics);
+                self.loops[index].history.store_trip_output(visit.role, (epoch, period), context);
+            }
             Record::Health { .. } => {}
             _ => bail!("a replica node cannot record {record:?}"),
         }

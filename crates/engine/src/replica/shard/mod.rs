@@ -21,6 +21,7 @@ use crate::{Node, Shard};
 use frame_arrivals::FrameArrivals;
 use quorumloop_protocol::{Clock, FenceGuard, LoopSet, Priority, Replica, Timing};
 use quorumloop_wire::{LoopId, Period, REPLICA_COUNT, Time};
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 #[derive(educe::Educe)]
@@ -30,6 +31,8 @@ pub struct ReplicaShard {
     pub replica_index: usize,
     first_loop_id: LoopId,
     timing: Timing,
+    /// Where a loop's state has its commands.
+    command_range: Range<usize>,
     timeline: LaneTimeline,
     /// The timeline minus the wall clock.
     shift: Time,
@@ -89,6 +92,7 @@ impl ReplicaShard {
             replica_index: index,
             first_loop_id: shard.loops.start,
             timing: settings.timing,
+            command_range: node.cluster.program.get_command_range(),
             fence_guard: FenceGuard::new(&timeline.timeline, clock),
             frame_selector: FrameSelector::new(node, shard),
             frame_arrivals: FrameArrivals::default(),

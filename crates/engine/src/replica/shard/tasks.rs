@@ -3,14 +3,21 @@
 use super::ReplicaShard;
 use crate::constants::{REPLY_LOOP_COUNT, STEP_BATCH_COUNT, STEP_BATCH_SIZE_MIN};
 use crate::lane::Lane;
+use crate::read_trip_history;
 use crate::replica::claimed_step::UpcomingRows;
 use crate::replica::effects::VisitEffects;
 use crate::replica::replies::ReplySizes;
 use crate::replica::signatures::Verifier;
 use crate::replica::steps::StepBatch;
 use crate::visit_log::Choices;
-use quorumloop_protocol::{Clock, LoopSet, Priority};
+use quorumloop_protocol::{Clock, LoopSet, Output, Priority};
 use quorumloop_wire::{BatchBuilder, PrefetchRange, Time};
+use std::ops::Range;
+
+#[inline]
+fn add_output(batch: &mut BatchBuilder, output: Output, command_range: &Range<usize>) {
+    batch.add_statement(|bytes| output.encode(read_trip_history(&output.state[command_range.clone()]), bytes));
+}
 
 impl ReplicaShard {
     /// The loops that may now execute a step of at least `priority_min`.
@@ -36,7 +43,9 @@ impl ReplicaShard {
     fn take_steps(&mut self, steps: &mut StepBatch, is_slow: bool, priority_min: Priority, count_max: usize) -> bool {
         for priority in [Priority::Decided, Priority::Likely, Priority::Alternative] {
             let count_max = if priority == Priority::Decided && !is_slow { usize::MAX } else { count_max };
-            for index in self.get_waiting_loops(is_slow, priority).keep_if(priority >= priority_min) {
+            let loops = self.get_waiting_loops(is_slow, priority).keep_if(priority >= priority_min);
+            let starved_loops = loops & self.replica.get_starved_loops();
+            for index in starved_loops.into_iter().chain(loops - starved_loops) {
                 if steps.is_full() || steps.get_step_count() >= count_max {
                     return true;
                 }
@@ -98,7 +107,7 @@ impl ReplicaShard {
         }
         let ready_at = self.outputs.oldest_at + clock.get_offset();
         for output in self.replica.list_outputs(self.outputs.take_loops(clock)) {
-            batch.add_statement(|bytes| output.encode(bytes));
+            add_output(batch, output, &self.command_range);
         }
         (!batch.is_empty()).then_some(ready_at)
     }
@@ -118,7 +127,7 @@ impl ReplicaShard {
         }
         for index in self.early_outputs.take_loops(clock) {
             if let Some(output) = self.replica.take_early_output(index) {
-                batch.add_statement(|bytes| output.encode(bytes));
+                add_output(batch, output, &self.command_range);
             }
         }
         !batch.is_empty()
@@ -130,7 +139,7 @@ impl ReplicaShard {
         if self.expected_period.is_some_and(|expected_period| expected_period != period)
             && self.outputs.get_loops().is_empty()
         {
-            match self.replica.list_expected_outputs(|output| batch.add_statement(|bytes| output.encode(bytes))) {
+            match self.replica.list_expected_outputs(|output| add_output(batch, output, &self.command_range)) {
                 true => self.expected_period = Some(period),
                 false => batch.clear(),
             }

@@ -177,7 +177,7 @@ impl<'a> Adversary<'a> {
         let OutputStatement { loop_id, epoch, period, .. } = vote.decode_vote();
         let period = period + self.random.draw_number(0..=1);
         let packet = Packet::new(Kind::Outputs, None, self.index, |bytes| {
-            OutputStatement::encode(loop_id, epoch, period, None, &[0.5, 0.5], bytes);
+            OutputStatement::encode(loop_id, epoch, period, Default::default(), None, &[0.5, 0.5], bytes);
         });
         self.outbox.push((view.now + 1, ACTUATOR, packet));
     }

@@ -1,0 +1,40 @@
+# An actuator node runs no state that lacks a trip which it has applied
+
+## The problem
+
+Independent tests of cd37a280 ended a confirmed trip on real nodes in four ways: [three old disks](bugs/k72-three-old-disks.md), [four empty ones](bugs/k12-all-disks-lost.md),
+[a second history](bugs/k8-two-histories.md), and a certificate from a timeline that had been ahead. The replicas cannot prevent the first three: the fourth replica looks like a liar with an old certificate.
+But each time, the actuator node had applied the trip, and had kept its process or its disk.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The node holds the trip until it sees a reset | It cannot tell a reset from a state that never had the trip |
+| Votes have the count of trips, and a lower one is refused | The first plan. Two histories with one trip each have equal counts, so the abandoned one, which has had its reset, passes. So does one with more trips |
+| Votes have the period of the last trip | A history from a timeline that was ahead has the later one |
+| Votes have an id of the last trip, which must be equal | A node that was down during a trip and its reset would block a healthy site |
+| The count, and 16-bit tags of the last two trips | Chosen |
+
+A tripped quorum always applies, and replaces what the node has kept. So `trip` and `reset`, or `restore`, recover from any case without a new command.
+
+If two or more trips follow the kept one, the tags prove nothing. The node then accepts the state if the kept trip had its reset, and refuses it otherwise.
+That blocks a healthy site only if its actuator node stopped during a trip and missed two more.
+
+The tags are in the unused high bits of two periods in the state, so no stored state changes. They are a hash of the trip's period. A liar cannot choose them, because
+a vote needs a correct signer. Two histories with equal counts collide once in 65,535 times.
+
+Unlike [the former file](trip-rule.md) `stopped_loops`, an old copy of `periods` permits nothing that an empty one would not.
+
+## What no rule can do
+
+If the actuator node restarts with an old or unwritten file too, the reachable disks equal those of a power loss before the trip.
+
+## Costs
+
+A vote of the inverter grows from 37 to 45 bytes, which is still one block of SHA-256. A batch of 128 then took 6 datagrams instead of 5, and
+`a_loop_that_keeps_repairing_its_state_costs_the_other_loops_nothing` failed by up to 14 us. Datagrams are now filled by the real size of their Merkle path, which saves the sixth,
+but the test still failed by 18 us: the postponed second batch of the first voter waited for the verifications of two other replicas. It now goes first once its sender has been in a quorum.
+
+The file is written when a worker requests it, and no longer only every 20 ms,
+because `trip` can be confirmed sooner than that.

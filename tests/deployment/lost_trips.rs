@@ -1,0 +1,98 @@
+//! An actuator node runs no state that lacks an operator's trip which it has applied.
+
+use super::create_breaker_site;
+use crate::{NODE_NAMES, Site, wait_until};
+use rustix::process::Signal;
+use std::fs;
+
+const REPLICA_NAMES: &[&str] = NODE_NAMES.split_at(2).1;
+const ALARM: &str = "lacks an operator's trip";
+
+impl Site {
+    fn wait_for_applied_setpoints(&self, setpoints: &str) {
+        let is_expected = |output: (String, _, String)| output.0 == "applied" && output.2 == setpoints;
+        wait_until(setpoints, || self.read_outputs().pop().is_some_and(is_expected));
+    }
+
+    fn start_breaker_at_power() -> Self {
+        let mut site = create_breaker_site(&["DECLARES_TRIP_RANGE", "DECLARES_TRIP_SETPOINTS"]);
+        site.start_devices();
+        site.start_replicas();
+        site.wait_for_recovery();
+        site.resume_power();
+        site
+    }
+
+    fn resume_power(&self) {
+        self.run_command("dispatch --all power=500 mode=0", 0);
+        self.wait_for_applied_setpoints("500 0");
+    }
+
+    fn trip_loop(&self) {
+        self.run_command("trip --all", 0);
+        self.wait_for_applied_setpoints("0 2");
+    }
+
+    /// Starts the replicas, and checks that the actuator node applies nothing until its alarm.
+    fn start_replicas_without_trip(&mut self) {
+        wait_until("a miss", || self.read_outputs().pop().is_some_and(|output| output.0 == "missed"));
+        let output_count = self.read_outputs().len();
+        self.start_replicas();
+        self.wait_for_alarm("actuator0", ALARM, true);
+        assert_eq!(self.read_outputs()[output_count..].iter().find(|output| output.0 == "applied"), None);
+        assert!(self.run_command("status", 1).contains(ALARM));
+    }
+
+    fn recover_by_trip_and_reset(&self) {
+        self.trip_loop();
+        self.wait_for_alarm("actuator0", ALARM, false);
+        self.run_command("reset --all", 0);
+        self.resume_power();
+    }
+}
+
+#[test]
+fn a_trip_outlasts_old_disks_and_another_history_with_as_many_trips() {
+    let mut site = Site::start_breaker_at_power();
+    site.stop_replicas(Signal::TERM);
+    let untripped_files = site.read_checkpoint_files();
+    site.start_replicas();
+    site.wait_for_recovery();
+    site.recover_by_trip_and_reset();
+    site.stop_replicas(Signal::TERM);
+    let reset_files = site.read_checkpoint_files();
+
+    untripped_files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    site.start_replicas_without_trip();
+    site.trip_loop();
+    site.roll_back_replicas(&reset_files);
+    site.wait_for_alarm("actuator0", ALARM, false);
+    site.start_replicas_without_trip();
+    site.recover_by_trip_and_reset();
+}
+
+#[test]
+fn a_trip_outlasts_the_loss_of_all_replicas_disks_and_a_restart_of_the_actuator_node() {
+    let mut site = Site::start_breaker_at_power();
+    site.trip_loop();
+    site.stop_replicas(Signal::KILL);
+    NODE_NAMES[..2].iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    REPLICA_NAMES.iter().for_each(|name| fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap());
+    site.start_devices();
+    site.start_replicas_without_trip();
+    site.recover_by_trip_and_reset();
+}
+
+#[test]
+fn a_site_returns_from_a_power_loss_after_a_reset_and_a_trip_that_its_actuator_node_has_missed() {
+    let mut site = Site::start_breaker_at_power();
+    site.trip_loop();
+    NODE_NAMES[..2].iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    for command in ["reset --all", "trip --all", "reset --all", "dispatch --all power=400 mode=0"] {
+        site.run_command(command, 0);
+    }
+    site.stop_replicas(Signal::KILL);
+    site.start_devices();
+    site.start_replicas();
+    site.wait_for_applied_setpoints("400 0");
+}
