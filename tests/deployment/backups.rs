@@ -322,3 +322,14 @@ fn a_restore_onto_emptied_nodes_that_run_an_older_file_keeps_the_loops_of_the_ba
     site.run_command("restore later", 0);
     site.check_restored_loops(&[100.0, 200.0, 300.0, 0.0]);
 }
+
+#[test]
+fn a_restore_whose_file_is_too_large_for_running_nodes_takes_effect_at_their_restart() {
+    let mut site = Site::create_with_backup();
+    site.edit_configuration("[[site]]", &format!("# {}\n[[site]]", "x".repeat(64 << 20)));
+    assert!(site.run_command("restore backup", 1).contains("Stop all nodes, copy"));
+    site.edit_configuration(&"x".repeat(64 << 20), "");
+    site.stop_all_nodes(Signal::TERM);
+    site.start_all_nodes();
+    site.check_restored_loops(&[100.0, 200.0]);
+}

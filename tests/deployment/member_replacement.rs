@@ -4,6 +4,7 @@ use crate::{Site, wait_until};
 use rustix::process::Signal;
 use std::collections::BTreeSet;
 use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use toml::{Table, Value};
 
 impl Site {
@@ -339,4 +340,36 @@ fn a_removed_loop_whose_step_crashes_blocks_no_replacement() {
     site.remove_replica("replica0");
     site.install_replica("replica4", "");
     site.run_command("apply", 0);
+}
+
+#[test]
+fn a_replica_with_an_empty_disk_rejoins_while_one_peer_of_its_hosts_file_is_left() {
+    let mut site = Site::install_hosts(1);
+    let initial_text = site.read_file(crate::changes::HOST_FILE);
+    for (name, host, former_name) in [("replica4", 7, "replica0"), ("replica5", 8, "replica1")] {
+        site.add_replica(name, host);
+        site.remove_replica(former_name);
+        site.install_replica(name, "");
+        site.run_command("apply", 0);
+    }
+    site.stop_node("replica3", Signal::KILL);
+    fs::remove_dir_all(site.get_path("data/replica3")).unwrap();
+    fs::write(site.get_path(crate::changes::HOST_FILE), initial_text).unwrap();
+    site.start_hosts(&["replica3"]);
+    wait_until("replica3 is voting", || site.fetch_node_status("replica3")["state"] == "voting");
+}
+
+#[test]
+fn a_busy_replica_is_not_taken_for_lost() {
+    let site = Site::install_hosts(1);
+    // replica0 closes the first connection of each request.
+    let is_repetition = AtomicBool::new(false);
+    site.start_proxies(move |request| match request.replica == 0 && !is_repetition.fetch_xor(true, Relaxed) {
+        true => Err(std::io::ErrorKind::ConnectionReset.into()),
+        false => request.forward_to_replica(),
+    });
+    fs::rename(site.get_path("proxied.toml"), site.get_path("quorumloop.toml")).unwrap();
+    site.edit_configuration("name = \"replica0\"", "name = \"replica0\"\nstate = 'leaving'");
+    site.add_replica("replica4", 7);
+    assert!(site.run_command("apply --lost replica0", 2).contains("replica0 answers, so it is not lost"));
 }

@@ -1,10 +1,12 @@
 //! Takes the configuration from the replicas, for a node that has started with an earlier one.
 
+use super::downloads::{compute_plausible_size, find_applied_table, read_chunks};
 use super::messages::GenerationRequest;
 use super::running::fetch_confirmed_answer;
 use super::survey::{download_text, send_node_request};
+use crate::configuration::plan::compute_source_digest;
 use crate::configuration::stored::AppliedFile;
-use crate::{Configuration, NodeConfiguration};
+use crate::{Configuration, NodeConfiguration, NodeKind};
 use anyhow::{Context, Result, ensure};
 use quorumloop_engine::Shard;
 use quorumloop_wire::NodeId;
@@ -24,7 +26,42 @@ pub fn fetch_lost_file(configuration: &Configuration, node_id: NodeId, generatio
     }
 }
 
+/// Returns a later generation from `member`, if the operator has signed all of its text. It can be outdated, so it only names the
+/// members to ask next.
+fn fetch_signed_configuration(configuration: &Configuration, member: &NodeConfiguration) -> Result<Configuration> {
+    let Configuration { cluster, plan, operator_public_key, .. } = configuration;
+    let report = send_node_request(&cluster.id, member, &GenerationRequest)?;
+    ensure!(report.running_generation > Some(plan.generation), "it runs no later generation");
+    let size_max = compute_plausible_size(configuration.text.len());
+    let text = read_chunks(true, size_max, |request| send_node_request(&cluster.id, member, request))?;
+    find_applied_table(&text)
+        .context("its file has no table `applied`")?
+        .verify_signature(&cluster.id, operator_public_key)?;
+    let later = Configuration::parse_without_controller(&text, &configuration.path)?;
+    ensure!(later.plan.generation > plan.generation, "its file is of no later generation");
+    ensure!(later.plan.lineage.source_digest == Some(compute_source_digest(&text)?), "its file has been edited");
+    Ok(later)
+}
+
+/// If fewer than 2 members of `configuration` are left, it asks the successors that one of them names.
 fn fetch_member_file(
+    configuration: &Configuration,
+    node_id: NodeId,
+    generation_min: u32,
+    selects_running: bool,
+) -> Result<Option<AppliedFile>> {
+    fetch_from_shards(configuration, node_id, generation_min, selects_running).or_else(|error| {
+        let ask_successors = |peer: &NodeConfiguration| {
+            let later = fetch_signed_configuration(configuration, peer).ok()?;
+            let later_id = *later.plan.node_ids.get(&configuration.get_node(node_id).name)?;
+            fetch_from_shards(&later, later_id, generation_min, selects_running).ok()?
+        };
+        let mut peers = configuration.get_peers(node_id).filter(|peer| peer.kind == NodeKind::Replica);
+        peers.find_map(ask_successors).map(Some).ok_or(error)
+    })
+}
+
+fn fetch_from_shards(
     configuration: &Configuration,
     node_id: NodeId,
     generation_min: u32,

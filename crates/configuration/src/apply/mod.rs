@@ -33,7 +33,7 @@ pub use running::{
 
 use crate::configuration::file::RootTable;
 use crate::configuration::members::Replicas;
-use crate::configuration::plan::{AppliedTable, Plan, ShardProgram, compute_source_hash};
+use crate::configuration::plan::{AppliedTable, Plan, ShardProgram, compute_source_digest, compute_source_hash};
 use crate::configuration::revision::Planner;
 use crate::configuration::stored::{AppliedFile, is_same_directory};
 use crate::configuration::{list_examples, list_nodes, list_site_requests, load_registration, read_text};
@@ -46,7 +46,7 @@ use activation::Activation;
 use anyhow::{Context, Result, bail, ensure};
 use distribution::{distribute_file, report_distribution, sort_views, upload_file};
 use member_changes::MemberChanges;
-use messages::{DATA_DIRECTORY_REMEDY, Order};
+use messages::{DATA_DIRECTORY_REMEDY, FILE_SIZE_MAX, Order};
 use quorumloop_controller::{ArtifactHash, Registry, Retention};
 use quorumloop_node::describe_conversion_failure;
 use quorumloop_wire::{Certificate, SecretKey, WEAK_QUORUM_SIZE};
@@ -367,6 +367,7 @@ fn apply_revision(
         options: revision_options,
     };
     let mut plan = planner.plan_revision(source_hash)?;
+    plan.lineage.source_digest = Some(compute_source_digest(text)?);
     check_device_nodes(base, &plan)?;
     if backup.is_none() {
         planner.check_replacements(&plan)?;
@@ -387,7 +388,11 @@ fn apply_revision(
         notes.push(format!("replace generation {}, which has not run", base.generation));
     }
     let base_texts = &host_edits::select_texts_of(stored_base, stored_texts);
+    // Without the start states of a restore, the nodes can get the file again.
+    let has_start_states = |plan: &Plan| plan.descriptors.iter().any(|it| !it.start_states.is_empty());
+    let can_shrink = text.len() > FILE_SIZE_MAX && has_start_states(base) && !has_start_states(&plan);
     let is_repetition = base.generation > 0
+        && !can_shrink
         && (plan.source_hash, plan.get_shard_generation()) == (base.source_hash, base.get_shard_generation())
         && plan.is_rebalancing == base.is_rebalancing
         && !host_edits::has_reloaded_settings(base_texts, text)?;
@@ -479,13 +484,13 @@ fn apply_revision(
     let (mut views, removed_views): (Vec<_>, Vec<_>) =
         survey.views.iter().chain(&former_survey.views).partition(|view| plan.node_ids.contains_key(&view.node.name));
     sort_views(&mut views, base);
-    let activation = Activation::check_nodes(
-        configuration,
-        &[&views[..], &removed_views].concat(),
-        operator_key,
-        options.allows_restart,
-    )?;
-    activation.report_cost(output)?;
+    let is_too_large = new_text.len() > FILE_SIZE_MAX && views.iter().any(|view| view.is_running);
+    let checked_views = if is_too_large { Vec::new() } else { [&views[..], &removed_views].concat() };
+    let activation = Activation::check_nodes(configuration, &checked_views, operator_key, options.allows_restart)?;
+    match is_too_large {
+        true => writeln!(output, "The file has over {} MiB, which running nodes do not accept.", FILE_SIZE_MAX >> 20)?,
+        false => activation.report_cost(output)?,
+    }
     let has_further_steps = has_replacements || table.replica.iter().any(|replica| replica.state.is_some());
     let create_outcome = |is_complete| Revision {
         outcome: ApplyOutcome {
@@ -533,6 +538,10 @@ fn apply_revision(
     restored_programs::install_artifacts(&restored_artifacts, &configuration.get_directory())?;
     // The file is first, so that a run after a crash sends the same generation.
     replace_text(path, stored_text, &new_text)?;
+    if is_too_large {
+        writeln!(output, "Stop all nodes, copy {} to every host, and start them.", path.display())?;
+        return Ok(create_outcome(false));
+    }
     let (file, mut failures) = (&configuration.create_applied_file()?, Vec::new());
     let stop_removed_nodes = || {
         // A node that fails to store the file also refuses the order.

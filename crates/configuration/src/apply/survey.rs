@@ -79,7 +79,8 @@ impl<'a> NodeView<'a> {
 
     /// Waits only briefly, because the node is expected to be down.
     pub fn is_answering(node: &NodeConfiguration, cluster_id: &ClusterId) -> bool {
-        send_cluster_request(cluster_id, node, 0, &GenerationRequest, PROBE_TIMEOUT).is_ok()
+        let send_probe = || send_cluster_request(cluster_id, node, 0, &GenerationRequest, PROBE_TIMEOUT);
+        repeat_call_while_busy(REQUEST_TIMEOUT, send_probe).is_ok()
     }
 
     pub fn send_request<R: Request>(&self, request: &R) -> Result<R::Response> {

@@ -17,6 +17,8 @@ pub struct Lineage {
     pub removed_actuators: BTreeSet<String>,
     /// A hash of each table `[[operator]]` of the file when it was applied.
     pub operator_hashes: BTreeSet<u64>,
+    /// Of the rest of the file when it was applied. The signature so covers its keys and addresses, until a host edits them.
+    pub source_digest: Option<String>,
 }
 
 /// Plans with one digest are equal.
@@ -30,7 +32,10 @@ impl Eq for Lineage {}
 
 impl Lineage {
     pub fn is_empty(&self) -> bool {
-        self.ancestors.is_empty() && self.removed_actuators.is_empty() && self.operator_hashes.is_empty()
+        self.ancestors.is_empty()
+            && self.removed_actuators.is_empty()
+            && self.operator_hashes.is_empty()
+            && self.source_digest.is_none()
     }
 
     /// The list is complete from its first generation on.

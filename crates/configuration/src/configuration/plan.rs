@@ -262,6 +262,11 @@ pub fn compute_source_hash(text: &str) -> Result<u64> {
     Ok(hash_state(remove_applied_table(text)?.as_bytes()))
 }
 
+/// As [`compute_source_hash`], but no faulty replica can find another text with this result.
+pub fn compute_source_digest(text: &str) -> Result<String> {
+    Ok(hex::encode(Digest::compute(&[remove_applied_table(text)?.as_bytes()]).0))
+}
+
 impl Plan {
     /// Identifies the plan, whoever has signed it, and whichever release has encoded its table.
     pub fn compute_digest(&self) -> String {
