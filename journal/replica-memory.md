@@ -60,6 +60,8 @@ These are single runs of release builds, with resident MiB before the changes an
 
 **The third change gained nothing, and is reverted.** The guess about the arenas' ends was wrong, or those arenas are the lasting threads'. The memory still does not return to its level. In the last row the device nodes were 2 to 5 MiB
 larger after 900 changes than after 100, and I have not told a leak from retention there.
+A later run at `0d68060b` renamed one of 4 loops 1,500 times. From change 300 to change 1,500 the anonymous memory of the sensor node went from 10,100 to 10,280 kB, that of the actuator node from
+12,336 to 12,564 kB, and that of a replica from 15,004 to 15,948 kB, with a peak of 17,552 kB in between. So a change by itself leaks at most 0.2 kB on a device node. Added loops and edited parameters were not measured again.
 
 The same runs found two bugs. The recorder took the added programs from the revised configuration, which shares them with the node only if the file has no parameters. After an `apply` or a reload, `replay` so skipped
 every switched step. And a masked loop's program counted as unused. Two minutes later no member could step that loop, it got no new checkpoint, and the replacement of a member of its shard waited for ever.

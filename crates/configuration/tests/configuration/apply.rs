@@ -101,13 +101,16 @@ fn a_node_runs_only_signed_descriptors_that_fit_the_file_and_no_older_ones() {
         ("name = \"replica3\"", "name = 'other'", "the file lacks node replica3"),
         ("\"generation\":1,\"source", "\"generation\":2,\"source", "is not signed"),
         ("\"replicas\":[2,3,4,5]", "\"replicas\":[3,2,4,5]", "is damaged"),
-        (&operator_key, &other_key, "is not signed"),
     ] {
         assert!(text.contains(old), "{old}: {text}");
         deployment.write_text(&text.replacen(old, new, 1));
         let error = read_for_node(&deployment, "replica0").unwrap_err();
         assert!(error.contains(expected) && !error.contains('\n'), "{error}");
     }
+    // Only a node that has stored the key which has signed the table takes it together with another key.
+    deployment.write_text(&text.replacen(&operator_key, &other_key, 1));
+    assert!(read_for_node(&deployment, "sensor0").unwrap_err().contains("is not signed"));
+    assert_eq!(read_for_node(&deployment, "replica0").unwrap().cluster.generation, 1);
     // An operator can command the applied loops while editing.
     deployment.write_text(&text.replacen("loop_count = 2", "loop_count = 1", 1));
     assert_eq!(deployment.configuration.find_loop("site0/1").unwrap(), 1);
