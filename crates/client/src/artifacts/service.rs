@@ -24,28 +24,39 @@ const UPLOAD_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The bytes so far of each upload, with the time of its last chunk.
 #[derive(Default)]
-struct Uploads(BTreeMap<(SignerId, ArtifactHash), (Vec<u8>, Instant)>);
+struct Uploads {
+    unfinished: BTreeMap<(SignerId, ArtifactHash), (Vec<u8>, Instant)>,
+    /// Other clients with that key may be in the middle of the same artifact.
+    last_complete: Option<((SignerId, ArtifactHash), Vec<u8>)>,
+}
 
 impl Uploads {
     /// Returns the artifact once it is complete. A repeated chunk changes nothing.
     fn add_chunk(&mut self, request: UploadRequest) -> Result<Option<Vec<u8>>> {
         let UploadRequest { hash, size, offset, bytes, signer, .. } = request;
         ensure!(size <= ARTIFACT_SIZE_MAX, "the artifact has {size} bytes, expected at most {ARTIFACT_SIZE_MAX}");
-        self.0.retain(|_, (_, received_at)| received_at.elapsed() < UPLOAD_TIMEOUT);
-        let mut received = self.0.remove(&(signer, hash)).map_or(Vec::new(), |(received, _)| received);
+        self.unfinished.retain(|_, (_, received_at)| received_at.elapsed() < UPLOAD_TIMEOUT);
+        if let Some((_, bytes)) = self.last_complete.as_ref().filter(|(key, _)| offset > 0 && *key == (signer, hash)) {
+            self.unfinished.remove(&(signer, hash));
+            return Ok(Some(bytes.clone()));
+        }
+        let mut received = self.unfinished.remove(&(signer, hash)).map_or(Vec::new(), |(received, _)| received);
         ensure!(offset <= received.len(), "the chunks before offset {offset} have not arrived");
         if offset == received.len() {
             received.extend(bytes);
         }
         if received.len() >= size {
+            if offset > 0 {
+                self.last_complete = Some(((signer, hash), received.clone()));
+            }
             return Ok(Some(received));
         }
-        let upload_count = self.0.keys().filter(|(other, _)| *other == signer).count();
+        let upload_count = self.unfinished.keys().filter(|(other, _)| *other == signer).count();
         ensure!(
             upload_count < UPLOAD_COUNT_MAX,
             "this key has {UPLOAD_COUNT_MAX} unfinished uploads, which is the limit"
         );
-        self.0.insert((signer, hash), (received, Instant::now()));
+        self.unfinished.insert((signer, hash), (received, Instant::now()));
         Ok(None)
     }
 }
@@ -120,7 +131,9 @@ mod tests {
         let uploads = &mut Uploads::default();
         assert_eq!([0, 2, 0, 2].map(|offset| add_chunk(uploads, 0, 6, offset)), [const { Ok(None) }; 4]);
         assert_eq!(add_chunk(uploads, 0, 6, 4), Ok(Some(vec![0, 0, 2, 2, 4, 4])));
-        assert!(add_chunk(uploads, 0, 6, 2).unwrap_err().contains("have not arrived"));
+        // A concurrent client is still at its second chunk.
+        assert_eq!(add_chunk(uploads, 0, 6, 2), Ok(Some(vec![0, 0, 2, 2, 4, 4])));
+        assert!(add_chunk(uploads, 1, 6, 2).unwrap_err().contains("have not arrived"));
         assert!(add_chunk(uploads, 0, ARTIFACT_SIZE_MAX + 1, 0).unwrap_err().contains("expected at most"));
         assert!((0..4).all(|number| add_chunk(uploads, number, 6, 0) == Ok(None)));
         assert!(add_chunk(uploads, 4, 6, 0).unwrap_err().contains("unfinished uploads"));

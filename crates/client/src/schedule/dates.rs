@@ -56,6 +56,8 @@ struct Cell {
     has_decimal_form: bool,
     /// The time has the form `08:00-09:00`, whose offset may be the end of an interval.
     has_interval_form: bool,
+    /// A `T` precedes the time.
+    is_iso_form: bool,
 }
 
 /// The hundredths of an hour for each multiple of 5 minutes, up to those that cannot be minutes.
@@ -86,7 +88,7 @@ impl Cell {
                 && !start.to_uppercase().trim_end().ends_with(['C', 'T', 'Z'])
         };
         let is_iso_form = date.ends_with(['T', 't']);
-        let has_interval_form = !is_iso_form && !clock.contains('[') && clock.split_once('-').is_some_and(is_interval);
+        let has_interval_form = !clock.contains('[') && clock.split_once('-').is_some_and(is_interval);
         let split_meridiem =
             |&(prefix, suffix)| Some((date.trim_end().strip_suffix::<&str>(prefix)?, format!("{clock} {suffix}")));
         let (date, clock) = MERIDIEM_PREFIXES.iter().find_map(split_meridiem).unwrap_or((date, clock));
@@ -105,6 +107,7 @@ impl Cell {
             clock: clock.parse()?,
             has_decimal_form,
             has_interval_form,
+            is_iso_form,
         })
     }
 
@@ -201,11 +204,13 @@ fn check_intervals(cells: &[Cell], date_times: &[DateTime], zone: Option<&TimeZo
         && rows.iter().any(|&(_, date_time, offset)| {
             (1..=i32::from(date_time.hour()) * 3600 + i32::from(date_time.minute()) * 60).contains(&-offset)
         });
-    if is_of_zone || is_one_zone && (has_repeated_offset || has_end_before_start) {
+    // West of Greenwich, every zone is a multiple of 30 minutes.
+    let has_iso_offsets = rows.iter().all(|&(index, _, offset)| cells[index].is_iso_form && offset % 1800 == 0);
+    if is_of_zone || is_one_zone && (has_repeated_offset || has_end_before_start || has_iso_offsets) {
         return Ok(());
     }
     let text = "the time can be an interval, or have an offset; give only the start of an interval, or write the offset as in \
-                2027-01-08T08:00-09:00";
+                08:00 UTC-09:00";
     Err((first_index, anyhow!(text)))
 }
 

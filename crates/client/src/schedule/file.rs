@@ -74,11 +74,16 @@ fn check_units<'a>(
 
 /// Fails if a row's time, which is its element of `texts`, is incomplete. `value_columns` are those of the fields.
 fn check_time_cells(table: &Table, time_columns: &[usize], value_columns: &[usize], texts: &[String]) -> Result<()> {
-    if let &[_, column] = time_columns
+    if let &[date_column, column] = time_columns
         && let Some(row) = table.rows.iter().find(|row| row.get_cell(column).is_empty())
     {
         let has_only_dates = table.rows.iter().all(|row| row.get_cell(column).is_empty());
-        ensure!(has_only_dates, "line {}: the time is empty; write 00:00 for midnight", row.line);
+        ensure!(
+            has_only_dates,
+            "line {}: the time is empty beside {:?}; write 00:00 for midnight",
+            row.line,
+            row.get_cell(date_column)
+        );
     }
     let other_columns = Vec::from_iter((0..table.names.len()).filter(|column| !value_columns.contains(column)));
     for (row, text) in table.rows.iter().zip(texts) {

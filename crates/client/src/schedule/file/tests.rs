@@ -170,6 +170,9 @@ fn an_interval_is_not_read_as_an_offset() {
     }
     assert_eq!(parse_day(&["03:00-05:00", "04:00-05:00"]), "2027-01-18T08:00:00Z; 2027-01-18T09:00:00Z");
     assert_eq!(parse_day(&["04:00 UTC-05:00"]), "2027-01-18T09:00:00Z");
+    for times in [&["2027-01-18T08:00-08:15"][..], &["2027-01-18T08:00-08:30", "2027-01-18T08:30-09:00"]] {
+        assert!(parse_times(times, None).contains("interval"), "{times:?}");
+    }
     assert_eq!(parse_times(&["2027-01-18T04:00-05:00"], None), "2027-01-18T09:00:00Z");
     for (zone, time, is_valid) in
         [(None, "14:00", true), (None, "04:00", false), (Some("America/New_York"), "04:00", true)]
