@@ -57,6 +57,9 @@ def check_audit_log(record: Record, operations: defaultdict[int, list[Operation]
 def check_entry(record: Record, event: Event, entry: Event, operations: list[Operation]) -> None:
     """`entry` is not marked as unverified."""
     requests = [operation for operation in operations if is_entry_of(entry, operation.event)]
+    if entry["action"].startswith("unrecorded command"):
+        # The replicas know it only from a receipt, which has neither the key nor the kind.
+        requests = [it for it in operations if entry["key"] in ("(unknown)", it.event["key"])]
     if entry["result"] == "in_effect":
         # Steps that were then lost can have had a command that the client reports as cancelled.
         requests = [
