@@ -11,4 +11,4 @@ made an export at 4 Mbit/s impossible, and a timeout for each page let one repli
 
 The figures are computed from the limits. The last option is `read_from_nodes`. The correct replicas measure the link and the job, so no caller
 has to estimate either. A correct replica that is over twice as slow as the others counts as failed, which every caller already tolerates.
-A single node has no peers to compare with, so `send_request` keeps its fixed timeout.
+A single node has no peers to compare with, so `send_request` keeps its fixed timeout, and a group of one replica ends after 120 s.

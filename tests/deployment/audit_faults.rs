@@ -167,6 +167,7 @@ fn an_endless_log_costs_its_peers_little_memory_and_hides_no_entry() {
         let peak_size_mib = site.read_peak_memory_mib(name);
         assert!(peak_size_mib < initial_size_mib + 64, "{name}: from {initial_size_mib} to {peak_size_mib} MiB");
     }
+    site.wait_for_answers(&["replica0"]);
     let output = site.run_command("audit", 0);
     assert!(output.contains("1 entries") && output.contains("replica3: "), "{output}");
 }

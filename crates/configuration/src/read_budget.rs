@@ -9,6 +9,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+/// Without peers, nothing shows how long a correct replica would take.
+const SINGLE_REPLICA_TIMEOUT: Duration = Duration::from_secs(120);
+
 /// Returns the time that both ends allow for a message of `size` bytes, besides their timeouts. At a round trip of 600 ms and 2%
 /// loss, TCP carries about 20 kB a second.
 pub fn compute_transfer_time(size: usize) -> Duration {
@@ -45,7 +48,10 @@ pub(crate) struct ReadGroup {
 impl ReadGroup {
     pub fn new(replica_count: usize) -> Self {
         let required_count = replica_count.saturating_sub((replica_count / 4).max(1));
-        Self { started_at: Instant::now(), required_count, finished_count: 0.into(), cutoff: OnceLock::new() }
+        let started_at = Instant::now();
+        let cutoff =
+            if replica_count == 1 { OnceLock::from(started_at + SINGLE_REPLICA_TIMEOUT) } else { OnceLock::new() };
+        Self { started_at, required_count, finished_count: 0.into(), cutoff }
     }
 
     /// Notes that a replica has finished or failed. A correct one may take twice as long as the others.

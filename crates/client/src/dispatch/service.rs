@@ -324,6 +324,9 @@ impl<'a> Intake<'a> {
             let Artifact::Program(program) = self.artifacts.load_artifact(hash)? else {
                 bail!("the artifact {hash:.12} is no program")
             };
+            // The further checks run the controller's code.
+            let permission = get_program_permission(&program.get_artifact(loop_id));
+            self.operator.check_permission(permission, Some(self.node.cluster.get_loop_name(loop_id).site_id))?;
             program.check_parameters()?;
             self.context.check_controller_switch(former, &program)?;
             if program.find_controller_hash() != former.find_controller_hash() {
@@ -336,7 +339,7 @@ impl<'a> Intake<'a> {
                  `quorumloop trip`, which removes them, or replace their command"
             );
             program.check_conversion(former, loop_id, state)?;
-            Ok(get_program_permission(&program.get_artifact(loop_id)))
+            Ok(permission)
         };
         validate_program().map_err(|error| {
             let refusal = create_refusal(&error, false);
