@@ -24,3 +24,4 @@ window's middle instead. An estimate now counts for at most one cycle, and the e
 are measured throughout. Lost or bad samples still invalidate the frequency at once.
 
 The reference plant gives the grid's true frequency and has no angle. The coupling is in the closed-loop test and in the example's merging unit.
+With it and the filter in the plant, 98 of the inverter's 99 tests passed. The other has the golden digests that show the control law unchanged, so the plant stayed as it is.

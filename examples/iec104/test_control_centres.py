@@ -1,6 +1,7 @@
 """The gateway and six nodes as processes, with the independent client c104 as the control centres."""
 
 import datetime
+import os
 import random
 import re
 import signal
@@ -231,6 +232,27 @@ def read_until_closed(connection: socket.socket) -> bytes:
         while chunk := connection.recv(1 << 16):
             received += chunk
     return received
+
+
+def test_a_closed_connections_trip_is_executed_after_a_pause_but_not_its_setpoint(site: Site) -> None:
+    addresses = {(row["loop"], row["name"]): int(row["address"]).to_bytes(3, "little") for row in site.points}
+    setpoint = bytes([50, 1, 6, 0, 1, 0, *addresses["site0/0", "active_power_kw"], 0, 0, 0x80, 0x3F, 0])
+    trip = bytes([45, 1, 6, 0, 1, 0, *addresses["site0/1", "trip"], 1])
+    with socket.create_connection((HOST, MAIN_PORT), TIMEOUT_S) as connection:
+        connection.sendall(STARTDT)
+        assert connection.recv(1)
+        gateway = site.processes["iec104"]
+        gateway.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, gateway.pid, os.WSTOPPED)
+        for number, asdu in enumerate([setpoint, trip]):
+            connection.sendall(bytes([0x68, 4 + len(asdu), 2 * number, 0, 0, 0]) + asdu)
+        connection.shutdown(socket.SHUT_WR)
+        gateway.send_signal(signal.SIGCONT)
+        read_until_closed(connection)
+    wait_until(lambda: site.fetch_command(1)["is_tripped"], site.fetch_status)
+    with ControlCentre(site, MAIN_PORT) as main:
+        assert main.send_command(0, "reactive_power_kvar", 20.0)
+    assert site.fetch_values(0) == [0, 20, 0]
 
 
 def send_flood(seed: int, stop_event: threading.Event) -> None:

@@ -17,6 +17,8 @@ use std::time::{Duration, Instant};
 const VALUE_COUNT_MAX: usize = 16_384;
 /// For all requests to one replica, so that a slow one delays the samples by little.
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// Only a name lookup outlasts it, and the other replicas' samples must not age meanwhile.
+const IDLE_TIMEOUT: Duration = Duration::from_millis(1500);
 const THREAD_COUNT: usize = 64;
 
 /// Needs no key, like the report.
@@ -77,6 +79,17 @@ fn find_agreed_sample(claims: &[Vec<SelectedSample>]) -> Option<SelectedSample> 
     claims.clone().flatten().filter(is_agreed).max_by_key(|sample| sample.period).cloned()
 }
 
+/// Returns the results as they arrive, until none has for [`IDLE_TIMEOUT`]. The remaining calls end by themselves.
+fn map_until_idle<Item: Send + Sync + 'static, Output: Send + 'static>(
+    items: Vec<Item>,
+    function: impl Fn(&Item) -> Output + Send + Sync + 'static,
+) -> impl Iterator<Item = Output> {
+    let (sender, results) = channel();
+    let map_items = move || map_in_parallel(&items, THREAD_COUNT, |item| _ = sender.send(function(item)));
+    _ = std::thread::Builder::new().spawn(map_items);
+    std::iter::from_fn(move || results.recv_timeout(IDLE_TIMEOUT).ok())
+}
+
 /// Returns, for each of `loops`, the newest sample of the last seconds that 2 of its replicas report.
 pub fn fetch_agreed_samples(
     configuration: &Configuration,
@@ -88,7 +101,7 @@ pub fn fetch_agreed_samples(
         let replicas = configuration.cluster.find_shard(loop_id).into_iter().flat_map(|shard| &shard.replicas);
         replicas.for_each(|&node_id| loops_by_node.entry(node_id).or_default().push(loop_id));
     }
-    let (configuration, column_names, (sender, responses)) = (configuration.clone(), column_names.to_vec(), channel());
+    let (configuration, column_names) = (configuration.clone(), column_names.to_vec());
     let fetch_node_samples = move |(node_id, loops): &(NodeId, Vec<LoopId>)| {
         let (node, deadline) = (configuration.get_node(*node_id), Instant::now() + TIMEOUT);
         let fetch_samples = |loops: &[LoopId]| {
@@ -99,12 +112,9 @@ pub fn fetch_agreed_samples(
             Some(request.loops.into_iter().zip(response))
         };
         let chunks = loops.chunks((VALUE_COUNT_MAX / column_names.len()).max(1));
-        _ = sender.send(Vec::from_iter(chunks.map_while(fetch_samples).flatten()));
+        Vec::from_iter(chunks.map_while(fetch_samples).flatten())
     };
-    // The thread is not joined: a name lookup can outlast `TIMEOUT`, and the other replicas' samples would age meanwhile.
-    let requests = Vec::from_iter(loops_by_node);
-    _ = std::thread::Builder::new().spawn(move || map_in_parallel(&requests, THREAD_COUNT, fetch_node_samples));
-    let responses = std::iter::from_fn(|| responses.recv_timeout(TIMEOUT).ok());
+    let responses = map_until_idle(Vec::from_iter(loops_by_node), fetch_node_samples);
     let mut claims = BTreeMap::<_, Vec<_>>::new();
     responses.flatten().for_each(|(loop_id, samples)| claims.entry(loop_id).or_default().push(samples));
     loops.iter().map(|loop_id| find_agreed_sample(claims.get(loop_id)?)).collect()
@@ -113,6 +123,14 @@ pub fn fetch_agreed_samples(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_call_that_hangs_does_not_hold_back_the_results() {
+        let lock = std::sync::Arc::new(std::sync::Mutex::new(()));
+        let (_guard, thread_lock) = (lock.lock().unwrap(), lock.clone());
+        let has_hung = move |&needs_lock: &bool| needs_lock && thread_lock.lock().is_ok();
+        assert!(map_until_idle(vec![false, true], has_hung).all(|has_hung| !has_hung));
+    }
 
     #[test]
     fn only_a_sample_of_two_replicas_counts() {

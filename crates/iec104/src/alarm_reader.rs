@@ -8,13 +8,15 @@ use anyhow::Result;
 use quorumloop_client::report::{NodeReport, fetch_reports};
 use quorumloop_client::status::{CommandState, FleetStatus, LoopStatus, State};
 use quorumloop_configuration::Configuration;
+use quorumloop_configuration::management::LOOKUP_TIMEOUT;
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::{LoopId, NodeId, QUORUM_SIZE};
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
-/// It outlasts two requests that a faulty node delays to their timeouts. Nodes that do not answer make an alarm invalid earlier.
-const ALARM_LIFETIME: Duration = Duration::from_secs(10);
+/// It outlasts two requests that a faulty node or its name lookup delays to their timeouts. Nodes that do not answer make an alarm
+/// invalid earlier.
+const ALARM_LIFETIME: Duration = Duration::from_secs(10 + 2 * LOOKUP_TIMEOUT.as_secs());
 
 pub struct AlarmSource<'a> {
     configuration: &'a Configuration,

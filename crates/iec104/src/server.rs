@@ -97,9 +97,13 @@ impl Server {
     fn read_streams(&mut self, now: Now) {
         let mut buffer = [0; READ_SIZE_MAX];
         for (&id, stream) in &mut self.streams {
-            match check_transfer(stream.read(&mut buffer)) {
-                Ok(size) => self.station.receive_bytes(id, &buffer[..size.unwrap_or(0)], now),
-                Err(error) => self.station.close_connection(id, &error, now),
+            let result = check_transfer(stream.read(&mut buffer)).and_then(|size| {
+                self.station.receive_bytes(id, &buffer[..size.unwrap_or(0)], now);
+                // After a pause of this process, a setpoint can be from a peer that has given up on it.
+                size.map_or(Ok(None), |_| check_transfer(stream.peek(&mut [0])))
+            });
+            if let Err(error) = result {
+                self.station.close_connection(id, &error, now);
             }
         }
     }

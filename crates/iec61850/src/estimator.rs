@@ -58,6 +58,9 @@ fn get_last_age(start: f64, length: f64) -> usize {
 /// squares of high harmonics. The spline needs a sample beyond each end, so the interval is one sample older.
 fn list_weights(start: f64, length: f64) -> impl Iterator<Item = (usize, f64, Complex64)> {
     let integrate_spline = |end: f64| {
+        if end.abs() >= 2.0 {
+            return f64::from(end > 0.0);
+        }
         let compute_term = |knot: f64| (knot - end.abs()).max(0.0).powi(4);
         0.5 + (0.5 - (compute_term(2.0) - 4.0 * compute_term(1.0)) / 24.0).copysign(end)
     };
