@@ -8,7 +8,7 @@ use quorumloop_wire::Reader;
 use std::fs::File;
 use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 pub const FILE_NAME: &str = "recording.bin";
 const MAGIC: &[u8; 8] = b"QLRECORD";
@@ -107,6 +107,15 @@ impl RecordingWriter {
     }
 }
 
+fn has_prefix_with_checksum(bytes: &[u8], seed: u64, checksum: u64) -> bool {
+    let mut hasher = Xxh3::with_seed(seed);
+    hasher.digest() == checksum
+        || bytes.iter().any(|&byte| {
+            hasher.update(&[byte]);
+            hasher.digest() == checksum
+        })
+}
+
 pub struct RecordingReader {
     path: PathBuf,
     file: File,
@@ -166,6 +175,11 @@ impl RecordingReader {
         let location = format!("{}, chunk {}", self.path.display(), self.chunk_index);
         ensure!(size <= CHUNK_SIZE_MAX, "{location} is corrupt: its size is {size}, expected at most {CHUNK_SIZE_MAX}");
         if !self.fill_buffer(size)? {
+            // The checksum does not cover the size. If the contents are complete, the size is damaged and not the file cut.
+            ensure!(
+                !has_prefix_with_checksum(&self.buffer, self.chunk_index, checksum),
+                "{location} is corrupt: its size is {size}, but its contents end earlier"
+            );
             self.is_truncated = true;
             return Ok(false);
         }

@@ -61,12 +61,24 @@ struct Batch {
 
 #[derive(Default)]
 struct LoopState {
-    /// Each with its batch and its index there.
-    votes: VoteStore<(Rc<Batch>, usize)>,
-    /// Readings of `frame_period` by source and replica, held back because a later record may override them.
-    frames: [[Vec<u8>; REPLICA_COUNT]; SOURCE_COUNT_MAX],
-    frame_period: Period,
+    /// By actuator node of a pair, since each applies by its own votes. Each vote has its batch and its index there.
+    votes: [VoteStore<(Rc<Batch>, usize)>; 2],
+    /// By sensor node of a pair, since the replicas can decide either's frame.
+    frames: [PendingFrames; 2],
     digests: FrameDigests,
+}
+
+/// The readings of one period, held back because a later record may override them.
+#[derive(Default)]
+struct PendingFrames {
+    period: Period,
+    /// By source and replica.
+    readings: [[Vec<u8>; REPLICA_COUNT]; SOURCE_COUNT_MAX],
+}
+
+/// Returns 1 for the second actuator node of a pair, and otherwise 0.
+fn get_actuator_index(shard: &Shard, node: NodeId) -> usize {
+    shard.devices.iter().any(|device| device.second_actuator == Some(node)).into()
 }
 
 /// The number in a replica node's name.
@@ -101,15 +113,15 @@ impl<W: Write> Printer<'_, W> {
         time.saturating_sub(self.setup.scenario.timing.get_tick(self.periods.start)).div_euclid(1000)
     }
 
-    fn flush_frames(&mut self, shard: &Shard, r#loop: LoopId, state: &mut LoopState) -> io::Result<()> {
-        if let Some(period) = self.find_period(state.frame_period) {
-            for (source, variants) in state.frames.iter().enumerate() {
+    fn flush_frames(&mut self, shard: &Shard, r#loop: LoopId, frames: &mut PendingFrames) -> io::Result<()> {
+        if let Some(period) = self.find_period(frames.period) {
+            for (source, variants) in frames.readings.iter().enumerate() {
                 let copies = variants.iter().zip(&shard.replicas).filter(|(bytes, _)| !bytes.is_empty());
                 let copies: ArrayVec<_, REPLICA_COUNT> = copies.collect();
                 // Usually all replicas got the same readings, which are then hashed and formatted once.
                 for group in copies.chunk_by(|first, second| first.0 == second.0) {
                     let bytes = group[0].0;
-                    let digest = truncate_frame_digest(state.frame_period, source, bytes);
+                    let digest = truncate_frame_digest(frames.period, source, bytes);
                     let readings = &to_raw_value(&Floats(bytes))?;
                     for &(_, &node) in group {
                         let (replica, digest) = (get_replica_number(node), Hex(digest.to_be_bytes()));
@@ -118,7 +130,7 @@ impl<W: Write> Printer<'_, W> {
                 }
             }
         }
-        state.frames.as_flattened_mut().iter_mut().for_each(Vec::clear);
+        frames.readings.as_flattened_mut().iter_mut().for_each(Vec::clear);
         Ok(())
     }
 
@@ -224,7 +236,7 @@ impl<W: Write> Exporter<'_, W> {
         {
             if let Some(state) = &mut self.loops[loop_id as usize] {
                 self.printer.period_shift = self.period_shifts[loop_id as usize];
-                self.printer.flush_frames(shard, loop_id, state)?;
+                state.frames.iter_mut().try_for_each(|frames| self.printer.flush_frames(shard, loop_id, frames))?;
             }
         }
         Ok(self.printer.output.flush()?)
@@ -240,28 +252,33 @@ impl<W: Write> Exporter<'_, W> {
         }
         for record in block {
             match record.context("malformed record")? {
-                Record::Frame { sample, recipients } => self.store_frame(shard, sample, recipients)?,
-                Record::Command(sample) => self.store_frame(shard, sample, ReplicaSet::EMPTY)?,
-                Record::Votes { replica, payload } => self.store_votes(replica, payload, block.clock.now)?,
+                Record::Frame { sample, recipients } => self.store_frame(shard, node, sample, recipients)?,
+                Record::Command(sample) => self.store_frame(shard, node, sample, ReplicaSet::EMPTY)?,
+                Record::Votes { replica, payload } => {
+                    self.store_votes(get_actuator_index(shard, node), replica, payload, block.clock.now)?
+                }
                 record => self.export_record(shard, node, record, time)?,
             }
         }
         Ok(())
     }
 
-    fn store_frame(&mut self, shard: &Shard, sample: Sample, recipients: ReplicaSet) -> io::Result<()> {
+    fn store_frame(&mut self, shard: &Shard, node: NodeId, sample: Sample, recipients: ReplicaSet) -> io::Result<()> {
         let Some(Some(state)) = self.loops.get_mut(sample.loop_id as usize) else { return Ok(()) };
         state.digests.store_frame(&sample);
-        if sample.period != state.frame_period && sample.source != COMMAND_SOURCE {
+        let device = shard.devices.iter().find(|device| device.loops.contains(&sample.loop_id));
+        let is_second_node = device.and_then(|device| device.find_second_sensor(sample.source)) == Some(node);
+        let frames = &mut state.frames[usize::from(is_second_node)];
+        if sample.period != frames.period && sample.source != COMMAND_SOURCE {
             self.printer.period_shift = self.period_shifts[sample.loop_id as usize];
-            self.printer.flush_frames(shard, sample.loop_id, state)?;
-            state.frame_period = sample.period;
+            self.printer.flush_frames(shard, sample.loop_id, frames)?;
+            frames.period = sample.period;
         }
-        recipients.iter().for_each(|replica| sample.values.clone_into(&mut state.frames[sample.source][replica]));
+        recipients.iter().for_each(|replica| sample.values.clone_into(&mut frames.readings[sample.source][replica]));
         Ok(())
     }
 
-    fn store_votes(&mut self, replica: usize, payload: &[u8], now: Time) -> Result<()> {
+    fn store_votes(&mut self, actuator_index: usize, replica: usize, payload: &[u8], now: Time) -> Result<()> {
         let (signed, mut tree) = (SignedBatch::parse(payload)?, MerkleTree::default());
         signed.compute_root(&mut tree)?;
         let batch = Rc::new(Batch { payload: payload.into(), tree });
@@ -270,7 +287,7 @@ impl<W: Write> Exporter<'_, W> {
             if let Ok(statement) = OutputStatement::parse(statement)
                 && let Some(Some(state)) = self.loops.get_mut(statement.loop_id as usize)
             {
-                state.votes.store_vote(replica, &statement, (batch.clone(), index), period);
+                state.votes[actuator_index].store_vote(replica, &statement, (batch.clone(), index), period);
             }
         }
         Ok(())
@@ -294,8 +311,9 @@ impl<W: Write> Exporter<'_, W> {
                     state.digests.note_decision(replica, decision.period);
                 }
                 decision.frames = decision.frames.map(|hash| state.digests.get_digest(decision.period, hash));
-                if decision.period == state.frame_period && decision.frames != [0; _] {
-                    printer.flush_frames(shard, loop_id, state)?;
+                let has_frame = decision.frames != [0; _];
+                for frames in state.frames.iter_mut().filter(|frames| has_frame && frames.period == decision.period) {
+                    printer.flush_frames(shard, loop_id, frames)?;
                 }
                 printer.print_decision(shard, node, &decision, time)?;
             }
@@ -308,10 +326,11 @@ impl<W: Write> Exporter<'_, W> {
                     early_slot: None,
                     setpoints,
                 });
+                let stored_votes = &mut state.votes[get_actuator_index(shard, node)];
                 if let Some(period) = printer.find_period(absolute_period) {
-                    let support = state.votes.find_support(vote, voters, setup.cluster.settings.get_vote_quorum());
+                    let support = stored_votes.find_support(vote, voters, setup.cluster.settings.get_vote_quorum());
                     let votes = voters.iter().filter_map(|replica| {
-                        let (batch, index) = state.votes.find_vote(replica, vote, support.early_slot)?;
+                        let (batch, index) = stored_votes.find_vote(replica, vote, support.early_slot)?;
                         create_signed_vote(setup, setup.get_members(shard.id).get_members(replica), batch, *index)
                     });
                     let (votes, setpoints) = (votes.collect(), Floats(setpoints));
@@ -319,7 +338,7 @@ impl<W: Write> Exporter<'_, W> {
                     let line = Line::Applied { r#loop, period, setpoints, time_us, epoch, absolute_period, votes };
                     printer.print_line(&line)?;
                 }
-                state.votes.discard_through(absolute_period);
+                stored_votes.discard_through(absolute_period);
             }
             Record::Missed { first_period, period_count, setpoints, .. } => {
                 for period in first_period.max(periods.start)..(first_period + period_count).min(periods.end) {

@@ -188,3 +188,16 @@ fn times_exclude_an_injected_clock_step() {
     let applied = lines.iter().filter(|line| line["type"] == "applied");
     assert_eq!(Vec::from_iter(applied.map(|line| get_number(&line["time_us"]) / 2000)), Vec::from_iter(0..10));
 }
+
+#[test]
+fn pairs_of_device_nodes_lose_no_vote_and_no_decided_frame() {
+    let scenario = format_scenario(200, 2, &[]) + "actuator_node_count = 2\nsensor_node_count = 2";
+    let lines = export_lines(&Trace::simulate_text(&scenario).write_directory(), None);
+    let select_lines = |line_type: &'static str| lines.iter().filter(move |line| line["type"] == line_type);
+    let vote_counts = Vec::from_iter(select_lines("applied").map(|line| line["votes"].as_array().unwrap().len()));
+    assert!(vote_counts.len() == 400 && vote_counts.iter().all(|&count| count >= 2), "{vote_counts:?}");
+    let digests = HashSet::<&Value>::from_iter(select_lines("frame").map(|line| &line["digest"]));
+    let decided = select_lines("decision").flat_map(|line| line["frames"].as_array().unwrap());
+    let decided = HashSet::from_iter(decided.filter(|digest| !digest.is_null()));
+    assert!(decided.len() >= 200 && decided.is_subset(&digests), "{:?}", decided.difference(&digests));
+}

@@ -117,7 +117,9 @@ fn a_truncated_recording_is_incomplete() {
 
 #[test]
 fn a_corrupt_recording_is_an_error_that_names_the_file() {
-    for (index, expected) in [(0, "not a recording"), (8, "version is"), (15, "its size"), (100_000, "checksum")] {
+    for (index, expected) in
+        [(0, "not a recording"), (8, "version is"), (14, "end earlier"), (15, "its size"), (100_000, "checksum")]
+    {
         let error = format!("{:#}", check_edited_file(|bytes| bytes[index] ^= 0x80).unwrap_err());
         assert!(error.contains(recording::FILE_NAME) && error.contains(expected), "{error}");
     }
