@@ -16,13 +16,14 @@ use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
 const BUNDLE_MAGIC: &[u8] = b"quorumloop-bundle-1\n";
-/// A bundle of this many programs with every parameter of the inverter is within the size limits of an upload and of a response.
-pub(crate) const BUNDLE_COUNT_MAX: usize = 256;
+const BUNDLE_COUNT_MAX: usize = 256;
+/// Of its programs. A bundle is then within the size limits of an upload, and in hexadecimal within that of a response.
+const BUNDLE_SIZE_MAX: usize = 15 << 17;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long further replicas are waited for, once one has answered.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
 
-/// The response is a bundle of those programs that the replica has compiled. It needs no key.
+/// The response is a bundle of those programs that the replica has compiled, as far as they fit. It needs no key.
 #[derive(Serialize, Deserialize)]
 pub(super) struct BundleRequest(Vec<ArtifactHash>);
 
@@ -40,12 +41,27 @@ impl BundleRequest {
         ensure!(count <= BUNDLE_COUNT_MAX, "the request has {count} programs, expected at most {BUNDLE_COUNT_MAX}");
         let artifacts =
             self.0.iter().filter_map(|&hash| Some(program.find_added_program(hash)?.get_artifact(0).encode()));
-        Ok(Bundle(encode_bundle(artifacts)))
+        Ok(Bundle(encode_bundles(artifacts).next().unwrap_or_else(|| BUNDLE_MAGIC.into())))
     }
 }
 
-/// An upload of the result stands for uploads of all `programs`. The bundle itself is not saved.
-pub(crate) fn encode_bundle(programs: impl Iterator<Item = Vec<u8>>) -> Vec<u8> {
+/// Uploads of the results stand for uploads of all `programs`. The bundles themselves are not saved.
+pub(crate) fn encode_bundles(programs: impl Iterator<Item = Vec<u8>>) -> impl Iterator<Item = Vec<u8>> {
+    let mut programs = programs.peekable();
+    std::iter::from_fn(move || {
+        let first = programs.next()?;
+        let mut size = first.len();
+        let take_fitting = || {
+            programs.next_if(|bytes| {
+                size += bytes.len();
+                size <= BUNDLE_SIZE_MAX
+            })
+        };
+        Some(encode_bundle([first].into_iter().chain(std::iter::from_fn(take_fitting)).take(BUNDLE_COUNT_MAX)))
+    })
+}
+
+fn encode_bundle(programs: impl Iterator<Item = Vec<u8>>) -> Vec<u8> {
     let parts = programs.flat_map(|bytes| (bytes.len() as u32).to_le_bytes().into_iter().chain(bytes));
     BUNDLE_MAGIC.iter().copied().chain(parts).collect()
 }
@@ -98,6 +114,18 @@ pub(crate) fn fetch_programs(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn large_and_many_programs_are_split_into_bundles_that_can_be_uploaded() {
+        for (parameter_count, program_count) in [(1, 600), (128, 500)] {
+            let parameters = (0..parameter_count).map(|index| (format!("{index:064}"), 2.0)).collect();
+            let program = ProgramArtifact::from_file(parameters).encode();
+            let bundles = Vec::from_iter(encode_bundles(std::iter::repeat_n(program, program_count)));
+            assert!(bundles.iter().all(|bundle| 2 * bundle.len() < super::super::ARTIFACT_SIZE_MAX));
+            let counts = bundles.iter().map(|bundle| split_bundle(bundle).unwrap().unwrap().len());
+            assert_eq!(counts.sum::<usize>(), program_count);
+        }
+    }
 
     #[test]
     fn a_bundle_holds_only_whole_programs_up_to_its_limit() {

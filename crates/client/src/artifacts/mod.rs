@@ -14,7 +14,7 @@ mod service;
 mod store;
 mod transfer;
 
-pub(crate) use bundles::{BUNDLE_COUNT_MAX, encode_bundle, fetch_programs};
+pub(crate) use bundles::{encode_bundles, fetch_programs};
 pub use kinds::list_dependencies;
 pub(crate) use kinds::{Artifact, get_program_permission};
 pub(crate) use messages::{DescribeRequest, ProgramDescription};

@@ -3,9 +3,7 @@
 use super::change::{ChangeContext, ProgramChange};
 use super::rollback_checks::check_last_changes;
 use super::warnings::{list_warnings, read_descriptions};
-use crate::artifacts::{
-    ARTIFACT_SIZE_MAX, BUNDLE_COUNT_MAX, encode_bundle, fetch_artifact, fetch_programs, upload_to_shards,
-};
+use crate::artifacts::{ARTIFACT_SIZE_MAX, encode_bundles, fetch_artifact, fetch_programs, upload_to_shards};
 use crate::dispatch::{
     DispatchReport, DispatchResult, LoopStates, Outcome, Request, describe_loops, dispatch_delayed_commands,
 };
@@ -293,9 +291,7 @@ impl<'a> SwitchPlan<'a> {
         let files = Vec::from_iter(programs.values().filter_map(|&(shard, _)| Some((file.clone()?, shard))));
         let mut bundles = Vec::new();
         for (shard, programs) in programs.values() {
-            let programs = Vec::from_iter(programs.values());
-            let encode_chunk = |chunk: &[&Vec<u8>]| encode_bundle(chunk.iter().copied().cloned());
-            bundles.extend(programs.chunks(BUNDLE_COUNT_MAX).map(|chunk| (encode_chunk(chunk).into(), *shard)));
+            bundles.extend(encode_bundles(programs.values().cloned()).map(|bundle| (bundle.into(), *shard)));
         }
         for uploads in [files, bundles] {
             let results = upload_to_shards(self.configuration, key, &uploads, &mut note_delay)?;
