@@ -7,7 +7,7 @@
   While a peer was down, it read the whole outage again each time.
 - **Fix:** windows adapt to 4 MiB for each node, and loops stay ranges. Records are parsed without buffering unknown fields. While a peer is down, a
   second mark in memory follows the others. See [the design](../audit-windows.md).
-- **Tests:** `an_endless_log_costs_its_peers_little_memory_and_hides_no_entry`,
+- **Tests:** `an_oversized_log_costs_its_peers_little_memory_and_hides_no_entry`,
   `a_log_of_many_windows_is_copied_and_printed_once_while_a_replica_is_down`,
   `only_the_members_of_a_shard_confirm_its_loops_and_ranges_stay_unexpanded`.
 - **Cost:** in a log of several windows, a replica whose clock is over 60 s off can add marked duplicates.

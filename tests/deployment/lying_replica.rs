@@ -131,9 +131,11 @@ fn an_unsigned_file_of_one_replica_is_not_expanded() {
     let mut site = Site::new(1);
     site.start_nodes();
     let text = create_expanding_file(&fs::read_to_string(site.get_path("data/replica3/applied.toml")).unwrap());
-    site.start_liar(move |name, _| match name {
+    site.start_liar(move |name, arguments| match name {
         "generation" => create_generation_report(Some(0)),
-        "download_configuration" => json!({ "Ok": encode_hex(text.as_bytes()) }),
+        "download_configuration" => {
+            json!({ "Ok": encode_hex(&text.as_bytes()[arguments["offset"].as_u64().unwrap() as usize..]) })
+        }
         _ => json!({ "Ok": "Live" }),
     });
     site.edit_configuration("loop_count = 1", "loop_count = 2");
