@@ -111,8 +111,8 @@ fn a_removed_loop_has_no_deadline_after_its_removal() {
 
 #[test]
 #[should_panic(expected = "missed in an overload")]
-fn known_issue_recovery_ballots_in_the_shards_of_added_loops_overload_one_worker() {
-    assert_eq!(run_cases(Family::AllChanges, 1115..1116, 1).failures.get(&1115), None);
+fn known_issue_recovery_ballots_in_several_shards_overload_one_worker() {
+    assert_eq!(run_cases(Family::MovingFault, 151..152, 1).failures.get(&151), None);
 }
 
 #[test]
