@@ -54,7 +54,7 @@ fn report_running_generation(running: &Configuration) {
     _ = writeln!(stderr(), "Using generation {generation} as the nodes run it, since {path} differs from that.");
 }
 
-fn read_and_report_parts(
+pub(super) fn read_and_report_parts(
     path: &std::path::Path,
     file: Result<Configuration>,
     registry: &Registry,

@@ -1,22 +1,26 @@
 //! The command `telemetry`.
 
-use super::deployment::ConfigurationArguments;
+use super::deployment::{ConfigurationArguments, read_and_report_parts};
 use super::loop_selection::LoopSelection;
 use super::progress_bar::create_progress_bar;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use quorumloop_client::times::{Direction, TimeZone, TypedTime, format_timestamp, parse_time_zone};
+use quorumloop_configuration::apply::{ConfigurationSource, RunningPart};
 use quorumloop_configuration::{Configuration, NodeKind};
 use quorumloop_controller::{Column, Registry};
 use quorumloop_history::{Export, ExportSummary, ExportedLoop, OutputColumn, OutputFormat, Rate, SamplesRequest};
 use quorumloop_node::read_system_clock;
-use quorumloop_wire::{LoopId, REPLICA_COUNT, Time};
+use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, Time};
 use std::io::{ErrorKind, Write, stderr, stdout};
 use std::ops::Range;
 use std::process::ExitCode;
+use std::time::Duration;
 
 /// Newer samples may not have reached the history of every replica, and would show as a gap.
 const SETTLING_DURATION: Time = 1_000_000_000;
+/// The export waits for an end that is at most this far ahead, as when a timer starts it at that end.
+const WAITING_DURATION_MAX: Time = 2_000_000_000;
 const PROGRESS_STEP_COUNT: u64 = 1000;
 
 #[derive(Args)]
@@ -55,6 +59,7 @@ pub struct TelemetryArguments {
 }
 
 impl TelemetryArguments {
+    /// Returns the requested range, whose end may lie in the future.
     fn compute_interval(&self, now: Time) -> Result<Range<Time>> {
         let zone = self.time_zone.clone().unwrap_or(TimeZone::UTC);
         let parse_option = |name: &str, time: &Option<TypedTime>, base, direction| {
@@ -64,14 +69,14 @@ impl TelemetryArguments {
         let start = parse_option("--from", &self.from, now, Direction::Past)?;
         let (base, direction) = start.map_or((now, Direction::Past), |start| (start, Direction::Future));
         let requested_end = parse_option("--to", &self.to, base, direction)?;
-        let end = requested_end.unwrap_or(Time::MAX).min(now - SETTLING_DURATION);
+        let end = requested_end.unwrap_or(now - SETTLING_DURATION);
         let duration = self.last.to_duration(jiff::SpanRelativeTo::days_are_24_hours());
         let duration = duration.ok().and_then(|duration| Time::try_from(duration.as_nanos()).ok()).filter(|&it| it > 0);
         let duration = duration
             .with_context(|| format!("--last is {:#}, expected a positive duration in days or less", self.last))?;
         let start = start.unwrap_or(end - duration).max(0);
         ensure!(
-            start < end,
+            start < end.min(now),
             "the range starts at {} and ends at {}: expected a start in the past, before the end",
             format_timestamp(start),
             format_timestamp(end)
@@ -79,16 +84,23 @@ impl TelemetryArguments {
         Ok(start..end)
     }
 
-    fn select_loops(&self, configuration: &Configuration) -> Result<Vec<ExportedLoop>> {
+    fn select_loops(&self, part: &RunningPart) -> Result<Vec<ExportedLoop>> {
+        let configuration = &part.configuration;
         let (mut loops, cluster) = (self.selection.select_loops(configuration)?, &configuration.cluster);
         loops.extend(&self.removed_loops);
         loops.extend(loops.is_empty().then(|| configuration.get_loops()).into_iter().flatten());
         let replica_nodes = configuration.nodes.iter().filter(|node| node.kind == NodeKind::Replica);
         let all_replicas =
-            Some(Vec::from_iter(replica_nodes.map(|node| node.id))).filter(|ids| ids.len() == REPLICA_COUNT);
+            Some(Vec::from_iter(replica_nodes.clone().map(|node| node.id))).filter(|ids| ids.len() == REPLICA_COUNT);
+        let find_former_members = |loop_id| {
+            let file = part.outdated_file.as_ref()?;
+            let names =
+                Vec::from_iter(file.cluster.find_shard(loop_id)?.replicas.iter().map(|&id| &file.get_node(id).name));
+            Some(replica_nodes.clone().filter(|node| names.contains(&&node.name)).map(|node| node.id).collect())
+        };
         let describe_loop = |loop_id: LoopId| {
             let replicas = cluster.find_shard(loop_id).map(|shard| shard.replicas.clone()).or(all_replicas.clone());
-            let replicas = replicas.with_context(|| {
+            let replicas = replicas.or_else(|| find_former_members(loop_id)).with_context(|| {
                 format!("the file no longer says which replicas ran loop {loop_id}: give --config a former version")
             })?;
             let name = cluster.get_sites().find_name(loop_id).map_or(loop_id.to_string(), |name| name.to_string());
@@ -97,43 +109,57 @@ impl TelemetryArguments {
         loops.into_iter().map(describe_loop).collect()
     }
 
-    fn select_columns(&self, configuration: &Configuration) -> Result<Vec<OutputColumn>> {
+    /// Also returns why the present settings do not keep these columns at this rate, if they do not.
+    fn select_columns(&self, configuration: &Configuration) -> Result<(Vec<OutputColumn>, Option<String>)> {
         let (program, settings) = (&configuration.cluster.program, &configuration.telemetry);
-        let (rate_hz, stored_rate_hz) = (self.rate_hz, settings.rate_hz);
-        ensure!(
-            stored_rate_hz.is_multiple_of(rate_hz),
-            "--rate-hz is {rate_hz}, expected a divisor of telemetry.rate_hz, which is {stored_rate_hz}"
-        );
-        let describe_columns = |columns: Vec<Column>| {
-            Vec::from_iter(columns.into_iter().map(|column| OutputColumn {
-                name: program.describe_column(column).0,
-                is_measured: matches!(column, Column::Channel(_)),
-            }))
-        };
-        let all = describe_columns(program.list_columns());
-        let stored = if rate_hz > 1 { describe_columns(settings.list_fast_columns(program)?) } else { all.clone() };
-        let join_names = |columns: &[OutputColumn]| Vec::from_iter(columns.iter().map(|it| &*it.name)).join(", ");
-        let find_column = |(index, name): (usize, &String)| match stored.iter().find(|column| column.name == *name) {
-            _ if self.channels[..index].contains(name) => bail!("--channels has {name:?} twice"),
-            Some(column) => Ok(column.clone()),
-            None if all.iter().any(|column| column.name == *name) => bail!(
-                "the history has {name} only at 1 Hz: use that rate, or add it to telemetry.fast_channels, which are: {}",
-                join_names(&stored)
-            ),
-            None => bail!("the channel {name:?} is unknown, expected one of: {}", join_names(&all)),
-        };
-        if self.channels.is_empty() {
-            Ok(stored.clone())
-        } else {
-            self.channels.iter().enumerate().map(find_column).collect()
+        let list_names =
+            |columns: Vec<Column>| Vec::from_iter(columns.into_iter().map(|it| program.describe_column(it).0));
+        let all = list_names(program.list_columns());
+        let stored = if self.rate_hz > 1 { list_names(settings.list_fast_columns(program)?) } else { all.clone() };
+        for (index, name) in self.channels.iter().enumerate() {
+            ensure!(!self.channels[..index].contains(name), "--channels has {name:?} twice");
         }
+        let (rate_hz, stored_rate_hz) = (self.rate_hz, settings.rate_hz);
+        let mismatch = match self.channels.iter().find(|name| !stored.contains(name)) {
+            _ if !stored_rate_hz.is_multiple_of(rate_hz) => Some(format!(
+                "--rate-hz is {rate_hz}, expected a divisor of telemetry.rate_hz, which is {stored_rate_hz}"
+            )),
+            Some(name) if all.contains(name) => Some(format!(
+                "the history has {name} only at 1 Hz: use that rate, or add it to telemetry.fast_channels, which are: {}",
+                stored.join(", ")
+            )),
+            Some(name) => Some(format!("the channel {name:?} is unknown, expected one of: {}", all.join(", "))),
+            None => None,
+        };
+        let is_computed = |name: &String| {
+            let mut columns = program.list_columns().into_iter().filter(|it| !matches!(it, Column::Channel(_)));
+            columns.any(|column| program.describe_column(column).0 == *name)
+        };
+        let create_column = |name: &String| OutputColumn { name: name.clone(), is_measured: !is_computed(name) };
+        let names = if self.channels.is_empty() { &stored } else { &self.channels };
+        Ok((names.iter().map(create_column).collect(), mismatch))
     }
+}
+
+/// Returns the part of `interval` whose samples have reached the replicas' histories, after waiting for an end that is near.
+fn wait_for_samples(interval: Range<Time>) -> Range<Time> {
+    let now = read_system_clock().now;
+    let is_far_ahead = interval.end > now + WAITING_DURATION_MAX;
+    let end = if is_far_ahead { now } else { interval.end };
+    if is_far_ahead {
+        _ = writeln!(stderr(), "--to is in the future, so the export ends at {}.", format_timestamp(end));
+    }
+    std::thread::sleep(Duration::from_nanos((end + SETTLING_DURATION - now).max(0) as u64));
+    interval.start..end
 }
 
 fn print_summary(summary: &ExportSummary, configuration: &Configuration, rate_hz: u32) {
     let ExportSummary { sample_count, gap_count, time_unknown_count, has_uncertain_gaps, .. } = *summary;
     let notes = [
-        (has_uncertain_gaps, "Only 2 replicas answered, so a gap may be one that the others could fill.".into()),
+        (
+            has_uncertain_gaps,
+            "The export may lack samples, since a replica that did not answer may have their second copy.".into(),
+        ),
         (
             gap_count > 0,
             format!("{sample_count} samples and {gap_count} gaps, where no 2 replicas have the same sample."),
@@ -156,16 +182,32 @@ fn print_summary(summary: &ExportSummary, configuration: &Configuration, rate_hz
 }
 
 pub fn export_telemetry(arguments: TelemetryArguments, registry: &Registry) -> Result<ExitCode> {
-    let configuration = &Configuration::read_file(&arguments.configuration.path, registry)?;
+    let (path, now) = (&arguments.configuration.path, read_system_clock().now);
+    let interval = arguments.compute_interval(now)?;
+    // An edit that awaits `apply` can give a loop's name another id.
+    let part = &read_and_report_parts(path, Configuration::read_file(path, registry), registry)?.remove(0);
+    let (configuration, loops) = (&part.configuration, arguments.select_loops(part)?);
+    let (columns, mismatch) = arguments.select_columns(configuration)?;
     let export = Export {
-        loops: arguments.select_loops(configuration)?,
-        columns: arguments.select_columns(configuration)?,
+        loops,
+        columns,
         rate: Rate { rate_hz: arguments.rate_hz, interval_s: arguments.interval_s },
-        interval: arguments.compute_interval(read_system_clock().now)?,
+        interval: wait_for_samples(interval),
         format: if arguments.json { OutputFormat::JsonLines } else { OutputFormat::Csv },
         period_ns: configuration.cluster.settings.timing.period_ns,
     };
-    let send_request = |node_id, request: &SamplesRequest| request.send_to(configuration, node_id);
+    let send_request = |node_ids: &[NodeId], request: &SamplesRequest| request.send_to(configuration, node_ids);
+    if let Some(mismatch) = mismatch {
+        ensure!(export.has_initial_rows(&send_request, !arguments.channels.is_empty()), mismatch);
+    }
+    export.check_size()?;
+    if part.source == ConfigurationSource::UnconfirmedFile {
+        _ = writeln!(
+            stderr(),
+            "Nothing is exported: no 2 replicas of a shard answer, and confirm the names of the loops."
+        );
+        return Ok(ExitCode::FAILURE);
+    }
     let progress_bar = create_progress_bar(PROGRESS_STEP_COUNT, "{percent}%, {eta} left");
     if std::io::IsTerminal::is_terminal(&stdout()) {
         progress_bar.finish_and_clear();
@@ -182,6 +224,8 @@ pub fn export_telemetry(arguments: TelemetryArguments, registry: &Registry) -> R
     } else {
         print_summary(&ExportSummary { failures: summary.failures, ..ExportSummary::default() }, configuration, 1);
     }
-    result.context("the export is incomplete")?;
-    Ok(ExitCode::from(u8::from(summary.has_uncertain_gaps)))
+    if let Err(error) = &result {
+        _ = writeln!(stderr(), "The export is incomplete: {error:#}");
+    }
+    Ok(ExitCode::from(u8::from(result.is_err() || summary.has_uncertain_gaps)))
 }

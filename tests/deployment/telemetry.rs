@@ -123,7 +123,7 @@ fn an_export_is_the_same_after_a_lost_disk_a_damaged_one_and_a_restart_of_all_no
         let path = entry.unwrap().path();
         fs::write(&path, &fs::read(&path).unwrap()[..300]).unwrap();
     }
-    assert!(site.export_lines(&arguments, 2).is_empty());
+    assert!(site.export_lines(&arguments, 1).is_empty());
     NODE_NAMES.into_iter().for_each(|name| site.start_node(name));
     wait_until("all replicas answer", || {
         NODE_NAMES.iter().all(|name| site.fetch_node_status(name)["version"].is_string())
@@ -137,6 +137,54 @@ fn an_export_is_the_same_after_a_lost_disk_a_damaged_one_and_a_restart_of_all_no
         rows[0]["quality"] == "gap" && rows.iter().any(|row| row["values"]["command.active_power_kw"] == 500.0),
         "{rows:?}"
     );
+}
+
+#[test]
+fn replicas_without_their_history_copy_it_from_their_peers() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    let arguments = format!("--rate-hz 20 --channels frequency {}", site.wait_for_range());
+    let lines = site.export_lines(&arguments, 0);
+    assert!(lines[1..].iter().any(|line| !line.ends_with("gap")), "{lines:?}");
+    // All samples are then on the disks.
+    NODE_NAMES.into_iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    for name in ["replica0", "replica1"] {
+        fs::remove_dir_all(site.get_path(&format!("data/{name}/history"))).unwrap();
+    }
+    NODE_NAMES.into_iter().for_each(|name| site.start_node(name));
+    // With this file, only the repaired replicas answer.
+    let text = fs::read_to_string(site.get_path("quorumloop.toml")).unwrap();
+    let move_host =
+        |text: String, host| text.replace(&format!("{}.{host}:", site.subnet), &format!("{}.10{host}:", site.subnet));
+    fs::write(site.get_path("repaired.toml"), [3, 4].into_iter().fold(text, move_host)).unwrap();
+    wait_until("the repaired replicas have all rows", || {
+        let output = run_with_timeout(&mut site.create_command(&format!("telemetry -c repaired.toml {arguments}")));
+        output.status.code() == Some(1) && String::from_utf8(output.stdout).unwrap().lines().eq(&lines)
+    });
+}
+
+#[test]
+fn an_export_has_the_requested_loop_range_and_rate_whatever_the_file_says() {
+    let mut site = Site::new(2);
+    site.edit_configuration("loop_count = 2", "loops = ['a', 'b']");
+    site.start_nodes();
+    let arguments = format!("--loop site0/b --rate-hz 2 --channels state_of_charge {}", site.wait_for_range());
+    let lines = site.export_lines(&arguments, 0);
+    site.edit_configuration("['a', 'b']", "['b']");
+    assert_eq!(site.export_lines(&arguments, 0), lines);
+    site.edit_configuration("['b']", "['a', 'b']");
+
+    let end = jiff::Timestamp::now();
+    let recent_arguments = format!("--rate-hz 20 --channels frequency --to {end} --last 2s");
+    let recent_lines = site.export_lines(&recent_arguments, 0);
+    let first_time = recent_lines[1].split(',').next().unwrap().parse::<jiff::Timestamp>().unwrap();
+    assert!(first_time >= end - jiff::SignedDuration::from_millis(2001), "{end}: {recent_lines:?}");
+
+    site.edit_configuration("\nrecording_budget_mib", "\ntelemetry.rate_hz = 1\nrecording_budget_mib");
+    wait_until("the former rate is exported", || {
+        let mut command = site.create_command("telemetry --rate-hz 20 --channels frequency --last 2s");
+        run_with_timeout(&mut command).status.success()
+    });
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! Reduces the replicas' responses to the rows that 2 of them have.
 
 use crate::query::{SamplesRequest, SamplesResponse};
-use crate::series::{STAMP_WIDTH, Series};
+use crate::series::{ABSENT_CELL, STAMP_WIDTH, Series, Stamp};
 use anyhow::{Result, ensure};
-use quorumloop_wire::WEAK_QUORUM_SIZE;
+use quorumloop_wire::{Time, WEAK_QUORUM_SIZE};
 
 /// A change of a loop's UTC offset can put further rows into a slot.
 const ROW_COUNT_TOLERANCE: usize = 4;
@@ -21,14 +21,47 @@ pub fn decode_response(request: &SamplesRequest, response: &SamplesResponse) -> 
     response.series.iter().map(|series| decode_series(&series.0)).collect()
 }
 
-/// `claims` are from different replicas. If two pairs contradict each other, neither counts.
-pub fn merge_series(column_count: usize, claims: &[&Series]) -> Series {
-    let mut rows = Vec::from_iter(claims.iter().flat_map(|series| series.list_rows()));
+pub struct MergedSeries {
+    pub series: Series,
+    /// Of the rows with a cell that only one replica has.
+    pub unconfirmed_times: Vec<Time>,
+}
+
+/// `claims` are from different replicas. Each cell has its own vote, since replicas reload their columns at different times.
+/// If two pairs contradict each other, neither counts.
+pub fn merge_series(column_count: usize, claims: &[&Series]) -> MergedSeries {
+    let list_rows = |index: usize| claims[index].list_rows().map(move |row| (row, index));
+    let mut rows = Vec::from_iter((0..claims.len()).flat_map(list_rows));
     rows.sort();
-    let agreed = rows.chunk_by(|left, right| left == right).filter(|copies| copies.len() >= WEAK_QUORUM_SIZE);
-    let agreed = Vec::from_iter(agreed.map(|copies| copies[0]));
-    let variants = agreed.chunk_by(|left, right| left[..STAMP_WIDTH] == right[..STAMP_WIDTH]);
-    Series::from_rows(column_count, variants.filter(|variants| variants.len() == 1).map(|variants| variants[0]))
+    let (mut words, mut unconfirmed_times, mut cells) = (Vec::new(), Vec::new(), Vec::new());
+    for copies in rows.chunk_by(|left, right| left.0[..STAMP_WIDTH] == right.0[..STAMP_WIDTH]) {
+        let (first_row, start) = (copies[0].0, words.len());
+        words.extend(first_row);
+        if copies.len() >= WEAK_QUORUM_SIZE && copies.iter().all(|copy| copy.0 == first_row) {
+            continue;
+        }
+        let (mut has_agreement, mut has_contradiction, mut has_unconfirmed_cell) = (false, false, false);
+        for column in STAMP_WIDTH..first_row.len() {
+            cells.clear();
+            cells.extend(copies.iter().map(|&(row, index)| (row[column], index)));
+            cells.sort_unstable();
+            cells.dedup();
+            let votes = cells.chunk_by(|left, right| left.0 == right.0).filter(|votes| votes.len() >= WEAK_QUORUM_SIZE);
+            has_agreement |= votes.clone().next().is_some();
+            let mut values = votes.map(|votes| votes[0].0).filter(|&value| value != ABSENT_CELL);
+            words[start + column] = values.next().unwrap_or(ABSENT_CELL);
+            has_contradiction |= values.next().is_some();
+            has_unconfirmed_cell |= words[start + column] == ABSENT_CELL && cells[0].0 != ABSENT_CELL;
+        }
+        if has_contradiction || !has_agreement {
+            words.truncate(start);
+        }
+        if has_unconfirmed_cell {
+            unconfirmed_times.push(Stamp::read_from(first_row).time);
+        }
+    }
+    let series = Series::from_rows(column_count, words.chunks_exact(STAMP_WIDTH + column_count));
+    MergedSeries { series, unconfirmed_times }
 }
 
 /// Returns the first later slot in which 2 replicas may have samples.

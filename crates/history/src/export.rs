@@ -4,7 +4,7 @@ use crate::agreement::{decode_response, find_next_slot, merge_series};
 use crate::output::{OutputColumn, OutputFormat, RowWriter};
 use crate::query::{COLUMN_COUNT_MAX, SamplesRequest, SamplesResponse};
 use crate::segment::{SECOND, SLOT_DURATION};
-use crate::series::{STAMP_WIDTH, Series, Stamp};
+use crate::series::{ABSENT_CELL, STAMP_WIDTH, Series, Stamp};
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use quorumloop_configuration::parallel::map_in_parallel;
@@ -19,6 +19,8 @@ use std::time::{Duration, Instant};
 const CONCURRENT_REQUEST_COUNT: usize = 3;
 /// A replica that has failed is left out for this long, while 3 others answer, so that its timeouts do not add up.
 const EXCLUSION_DURATION: Duration = Duration::from_secs(60);
+/// The windows with samples that [`Export::has_initial_rows`] examines.
+const INITIAL_WINDOW_COUNT: usize = 4;
 
 /// `rate_hz` rows in each `interval_s` seconds. One of the two is 1.
 #[derive(Clone, Copy, Debug)]
@@ -67,12 +69,12 @@ pub struct ExportSummary {
     pub time_unknown_count: u64,
     /// The last error of each replica that has failed to answer, and its time.
     pub failures: BTreeMap<NodeId, (String, Instant)>,
-    /// Only 2 replicas have answered a request, so one of them could have hidden samples.
+    /// A replica without an answer may have the second copy of a missing sample, or only 2 have answered.
     pub has_uncertain_gaps: bool,
 }
 
-/// Sends one request to one replica.
-pub type SendRequest<'a> = dyn Fn(NodeId, &SamplesRequest) -> Result<SamplesResponse> + Sync + 'a;
+/// Sends one request to some replicas, and returns their responses in the same order.
+pub type SendRequest<'a> = dyn Fn(&[NodeId], &SamplesRequest) -> Vec<Result<SamplesResponse>> + Sync + 'a;
 
 /// Loops that one request covers.
 struct Group<'a> {
@@ -117,9 +119,7 @@ impl Fetcher<'_> {
             if valid.len() >= QUORUM_SIZE || node_ids.is_empty() {
                 continue;
             }
-            for (&node_id, result) in
-                node_ids.iter().zip(map_in_parallel(&node_ids, node_ids.len(), |&id| (self.send_request)(id, request)))
-            {
+            for (&node_id, result) in node_ids.iter().zip((self.send_request)(&node_ids, request)) {
                 let result = result.and_then(|response| {
                     let equal = valid.iter().find(|(other, _)| other.series == response.series);
                     let series = equal
@@ -139,12 +139,13 @@ impl Fetcher<'_> {
 
     /// Returns the series of each loop, and the next slot that can have samples.
     fn fetch_group(&self, group: &Group, slots: Range<i64>) -> Result<(Vec<Series>, i64)> {
-        let Export { loops, columns, rate, .. } = self.export;
+        let Export { loops, columns, rate, interval, .. } = self.export;
         let request = SamplesRequest {
             loops: group.loop_indexes.iter().map(|&index| loops[index].loop_id).collect(),
             column_names: columns.iter().map(|column| column.name.clone()).collect(),
             rate_hz: rate.rate_hz,
             slots,
+            has_all_rates: false,
         };
         let responses = self.collect_responses(&request, group.replicas);
         let (count, name) = (responses.len(), &loops[group.loop_indexes[0]].name);
@@ -155,13 +156,18 @@ impl Fetcher<'_> {
             if claims.iter().all(|claim| std::ptr::eq(*claim, claims[0])) {
                 claims[0].clone()
             } else {
-                merge_series(columns.len(), &claims)
+                let merged = merge_series(columns.len(), &claims);
+                let lacks_rows = merged.unconfirmed_times.iter().any(|time| interval.contains(time));
+                self.summary.lock().has_uncertain_gaps |= lacks_rows && count < group.replicas.len();
+                merged.series
             }
         };
-        Ok((
-            (0..request.loops.len()).map(merge_loop).collect(),
-            find_next_slot(responses.iter().map(|(response, _)| response)),
-        ))
+        let next_slot = find_next_slot(responses.iter().map(|(response, _)| response));
+        // A silent replica may have the second copy of the slots that only one names, so those must be seen once.
+        let first_slot = responses.iter().map(|(response, _)| response.next_slot).min().unwrap_or(next_slot);
+        let needs_visit = count < group.replicas.len() && !self.summary.lock().has_uncertain_gaps;
+        let next_slot = if needs_visit { first_slot } else { next_slot };
+        Ok(((0..request.loops.len()).map(merge_loop).collect(), next_slot))
     }
 
     /// Stops when `visit_window` returns false.
@@ -203,20 +209,33 @@ impl Fetcher<'_> {
 }
 
 impl Export {
-    /// Calls `visit` with the agreed series of all loops, the time before which they have no others, and whether 3 replicas have
-    /// answered every request so far.
-    pub(crate) fn visit_series(
-        &self,
-        send_request: &SendRequest,
-        mut visit: impl FnMut(&[Series], Time, bool) -> Result<()>,
-    ) -> Result<()> {
-        let (fetcher, mut result) = (Fetcher { export: self, send_request, summary: Mutex::default() }, Ok(()));
-        fetcher.fetch_windows(|Window { series, end }| {
-            let is_certain = !fetcher.summary.lock().has_uncertain_gaps;
-            result = visit(&series, end, is_certain);
-            result.is_ok()
-        })?;
-        result
+    /// True if the first samples of the interval include two consecutive rows of this rate, which with `needs_all_columns` have
+    /// every column. The history can have those from settings that no longer hold.
+    pub fn has_initial_rows(&self, send_request: &SendRequest, needs_all_columns: bool) -> bool {
+        let (fetcher, mut has_rows) = (Fetcher { export: self, send_request, summary: Mutex::default() }, false);
+        let (rate, mut window_count) = (Rate { interval_s: 1, ..self.rate }, 0);
+        let is_pair = |(row, next_row): (&[u32], &[u32])| {
+            let (stamp, next_time) = (Stamp::read_from(row), Stamp::read_from(next_row).time);
+            let has_columns = !needs_all_columns || !row[STAMP_WIDTH..].contains(&ABSENT_CELL);
+            has_columns && self.interval.contains(&stamp.time) && rate.find_next_time(stamp.time, stamp) == next_time
+        };
+        let visit_window = |Window { series, .. }: Window| {
+            has_rows = series.iter().any(|series| series.list_rows().zip(series.list_rows().skip(1)).any(is_pair));
+            window_count += usize::from(series.iter().any(|series| series.list_rows().len() > 0));
+            !has_rows && window_count < INITIAL_WINDOW_COUNT
+        };
+        self.check_size().and_then(|()| fetcher.fetch_windows(visit_window)).is_ok() && has_rows
+    }
+
+    /// Fails if no request can cover the export.
+    pub fn check_size(&self) -> Result<()> {
+        let (column_count, Range { start, end }) = (self.columns.len(), self.interval.clone());
+        ensure!(
+            (1..=COLUMN_COUNT_MAX).contains(&column_count),
+            "there are {column_count} channels, expected 1 to {COLUMN_COUNT_MAX}"
+        );
+        ensure!(!self.loops.is_empty() && 0 <= start && start < end, "the export has no loop or no time");
+        Ok(())
     }
 
     /// Returns each row's time, its loop's index and its words, which a gap lacks.
@@ -227,6 +246,11 @@ impl Export {
                 let stamp = Stamp::read_from(row);
                 let has_row = || rate.interval_s == 1 || rate.find_next_time(stamp.time - 1, stamp) == stamp.time;
                 if !self.interval.contains(&stamp.time) || !has_row() {
+                    // Any sample gives the loop's offset, on which the time of its first row depends.
+                    if progress.stamp.is_none() && progress.due_at.is_some() {
+                        let due_at = Some(rate.find_next_time(self.interval.start - 1, stamp));
+                        *progress = Progress { stamp: Some(stamp), due_at };
+                    }
                     continue;
                 }
                 // The first sample, or one with another offset or period, can be due at another time.
@@ -258,12 +282,8 @@ impl Export {
         let (fetcher, mut counts) =
             (Fetcher { export: self, send_request, summary: Mutex::default() }, ExportSummary::default());
         let result = std::thread::scope(|scope| {
-            let (column_count, Range { start, end }) = (self.columns.len(), self.interval.clone());
-            ensure!(
-                (1..=COLUMN_COUNT_MAX).contains(&column_count),
-                "there are {column_count} channels, expected 1 to {COLUMN_COUNT_MAX}"
-            );
-            ensure!(!self.loops.is_empty() && 0 <= start && start < end, "the export has no loop or no time");
+            self.check_size()?;
+            let Range { start, end } = self.interval;
             let ((sender, windows), fetcher) = (sync_channel(CONCURRENT_REQUEST_COUNT), &fetcher);
             let fetching = scope.spawn(move || fetcher.fetch_windows(|window| sender.send(window).is_ok()));
             let first_stamp = Stamp { time: start, utc_offset: None, period_ns: self.period_ns };

@@ -1,6 +1,7 @@
 //! Writes the rows of an export as CSV or as JSON Lines.
 
 use crate::segment::SECOND;
+use crate::series::ABSENT_CELL;
 use quorumloop_wire::Time;
 use std::io::{self, Write};
 
@@ -24,11 +25,16 @@ impl OutputFormat {
         if self == Self::JsonLines {
             return serde_json::Value::from(text).to_string().into();
         }
-        let prefix = if text.trim_start().starts_with(['=', '+', '-', '@']) { "'" } else { "" };
-        // Spreadsheets of many locales also split at these.
+        // Spreadsheets of many locales also split at these, even between quotes that do not start a cell.
+        const SEPARATORS: [char; 6] = [';', '\t', '|', ' ', ',', '\n'];
+        let protect_cell = |cell: &str| {
+            let is_formula = cell.trim_start_matches('"').starts_with(['=', '+', '-', '@']);
+            [if is_formula { "'" } else { "" }, cell].concat()
+        };
+        let cell = String::from_iter(text.split_inclusive(SEPARATORS).map(protect_cell));
         let style = if text.contains([';', '\t']) { csv::QuoteStyle::Always } else { csv::QuoteStyle::Necessary };
         let mut writer = csv::WriterBuilder::new().quote_style(style).from_writer(Vec::new());
-        writer.write_record([[prefix, text].concat()]).expect("a vector has no limit");
+        writer.write_record([cell]).expect("a vector has no limit");
         let mut bytes = writer.into_inner().expect("a vector has no limit");
         bytes.pop();
         bytes
@@ -94,21 +100,25 @@ impl<'a> RowWriter<'a> {
         self.write_time(time)?;
         self.output.write_all(after_time.as_bytes())?;
         self.output.write_all(&self.loop_labels[loop_index])?;
-        let (mut is_stale, mut buffer) = (false, ryu::Buffer::new());
+        let (mut is_stale, mut is_partial, mut buffer) = (false, false, ryu::Buffer::new());
         for (index, (prefix, is_measured)) in self.columns.iter().enumerate() {
             let value = sample.map(|(words, _)| f32::from_bits(words[index])).filter(|value| value.is_finite());
-            is_stale |= value.is_none() && *is_measured;
+            let is_absent = sample.is_some_and(|(words, _)| words[index] == ABSENT_CELL);
+            is_partial |= is_absent;
+            is_stale |= value.is_none() && *is_measured && !is_absent;
             self.output.write_all(prefix)?;
             self.output.write_all(value.map_or(missing_value, |value| buffer.format_finite(value)).as_bytes())?;
         }
-        let quality = match (sample, is_stale) {
-            (None, _) => "gap",
-            (Some((_, true)), false) => "ok",
-            (Some((_, true)), true) => "stale",
-            (Some((_, false)), false) => "time_unknown",
-            (Some((_, false)), true) => "stale time_unknown",
-        };
-        [before_quality, quality, end].iter().try_for_each(|text| self.output.write_all(text.as_bytes()))
+        self.output.write_all(before_quality.as_bytes())?;
+        let flags = [
+            ("gap", sample.is_none()),
+            ("stale", sample.is_some() && is_stale),
+            ("partial", is_partial),
+            ("time_unknown", sample.is_some_and(|(_, is_utc)| !is_utc)),
+        ];
+        let mut words = flags.into_iter().filter(|flag| flag.1).map(|flag| flag.0);
+        self.output.write_all(words.next().unwrap_or("ok").as_bytes())?;
+        words.flat_map(|word| [" ", word]).chain([end]).try_for_each(|text| self.output.write_all(text.as_bytes()))
     }
 
     pub fn flush_rows(&mut self) -> io::Result<()> {
@@ -119,6 +129,16 @@ impl<'a> RowWriter<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_separator_turns_a_part_of_a_name_into_a_formula() {
+        for separator in [';', '\t', '|', ' ', ','] {
+            let name = ["a", "=1+1", "\"@b", "-c"].join(&separator.to_string());
+            let text = String::from_utf8(OutputFormat::Csv.quote_text(&name)).unwrap();
+            let is_formula = |cell: &str| cell.trim_start_matches('"').starts_with(['=', '+', '-', '@']);
+            assert!(!text.split(separator).any(is_formula), "{text}");
+        }
+    }
 
     #[test]
     fn names_stay_text_in_both_formats() {

@@ -1,10 +1,10 @@
 //! How a replica answers a request for samples.
 
 use crate::segment::{Batch, HOUR_SLOT_COUNT, Layout, SegmentName, SegmentReader, Tier};
-use crate::series::{STAMP_WIDTH, Series, Stamp};
+use crate::series::{ABSENT_CELL, STAMP_WIDTH, Series, Stamp};
 use anyhow::{Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use quorumloop_configuration::management::{Request, repeat_request_while_busy};
+use quorumloop_configuration::management::{Request, send_requests};
 use quorumloop_configuration::{Configuration, TelemetrySettings};
 use quorumloop_engine::is_sample_period;
 use quorumloop_wire::{ClusterId, LoopId, NodeId};
@@ -19,18 +19,21 @@ const WORD_COUNT_MAX: usize = 400_000;
 /// Bounds the series that a request makes a replica read.
 const LOOP_SLOT_COUNT_MAX: usize = 1024;
 pub const COLUMN_COUNT_MAX: usize = 512;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Needs no key, like the report.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SamplesRequest {
     /// Ascending.
     pub loops: Vec<LoopId>,
-    /// A column that the history lacks is NaN.
+    /// A column that the history lacks is [`ABSENT_CELL`].
     pub column_names: Vec<String>,
     pub rate_hz: u32,
     /// Times divided by [`SLOT_DURATION`](crate::SLOT_DURATION).
     pub slots: Range<i64>,
+    /// Selects all rows of the tier of `rate_hz`, at whichever rate they were sampled.
+    #[serde(default)]
+    pub has_all_rates: bool,
 }
 
 impl Request for SamplesRequest {
@@ -65,14 +68,10 @@ pub struct SamplesResponse {
 }
 
 impl SamplesRequest {
-    pub fn send_to(&self, configuration: &Configuration, node_id: NodeId) -> Result<SamplesResponse> {
-        repeat_request_while_busy(
-            configuration,
-            configuration.get_node(node_id),
-            self,
-            REQUEST_TIMEOUT,
-            REQUEST_TIMEOUT,
-        )
+    /// Returns the responses in the order of `node_ids`.
+    pub fn send_to(&self, configuration: &Configuration, node_ids: &[NodeId]) -> Vec<Result<SamplesResponse>> {
+        let nodes = Vec::from_iter(node_ids.iter().map(|&node_id| configuration.get_node(node_id)));
+        send_requests(configuration, &nodes, self, REQUEST_TIMEOUT)
     }
 
     /// The rows of one loop in one slot.
@@ -134,9 +133,10 @@ impl<'a> Query<'a> {
         let Some(series) = self.series.get_mut(&loop_id) else { return };
         for row in stored.list_rows() {
             let stamp = Stamp::read_from(row);
-            if is_sample_period(stamp.get_period(), stamp.period_ns, self.request.rate_hz) {
+            if self.request.has_all_rates || is_sample_period(stamp.get_period(), stamp.period_ns, self.request.rate_hz)
+            {
                 let read_value =
-                    |index: &Option<usize>| index.map_or(f32::NAN, |it| f32::from_bits(row[STAMP_WIDTH + it]));
+                    |index: &Option<usize>| f32::from_bits(index.map_or(ABSENT_CELL, |it| row[STAMP_WIDTH + it]));
                 series.push_row(stamp, columns.iter().map(read_value));
             }
         }
@@ -173,11 +173,15 @@ impl<'a> Query<'a> {
         Ok(())
     }
 
+    /// Returns the sorted rows of each requested loop.
+    pub fn list_series(mut self) -> Vec<Series> {
+        self.series.values_mut().for_each(Series::sort_rows);
+        self.series.into_values().collect()
+    }
+
     pub fn create_response(self) -> SamplesResponse {
-        let encode_series = |mut series: Series| {
-            series.sort_rows();
-            EncodedSeries(series.encode_bytes())
-        };
-        SamplesResponse { series: self.series.into_values().map(encode_series).collect(), next_slot: self.next_slot }
+        let next_slot = self.next_slot;
+        let series = self.list_series().iter().map(|series| EncodedSeries(series.encode_bytes())).collect();
+        SamplesResponse { series, next_slot }
     }
 }

@@ -24,7 +24,7 @@ pub const HOUR_SLOT_COUNT: i64 = 3600 * SECOND / SLOT_DURATION;
 const ROW_COUNT_MAX: usize = 1 << 16;
 
 /// The two resolutions of the history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Tier {
     /// The fast columns at the full rate.
     Fast,
@@ -82,6 +82,10 @@ struct Header {
 struct DirectoryEntry {
     loop_id: U32,
     size: U32,
+}
+
+fn parse_directory(bytes: &[u8]) -> Result<&[DirectoryEntry]> {
+    <[DirectoryEntry]>::ref_from_bytes(bytes).ok().context("a directory has a partial entry")
 }
 
 impl Header {
@@ -220,10 +224,15 @@ impl SegmentReader {
         Some(StoredBatch { header, directory_offset })
     }
 
+    pub fn list_loops(&self, batch: &StoredBatch) -> Result<Vec<LoopId>> {
+        let directory = self.read_contents(&batch.header, batch.directory_offset)?;
+        Ok(parse_directory(&directory)?.iter().map(|entry| entry.loop_id.get()).collect())
+    }
+
     /// Returns the series of each of the ascending `loops` that `batch` has. A damaged series costs no other.
     pub fn read_series(&self, batch: &StoredBatch, loops: &[LoopId]) -> Result<Vec<(LoopId, Result<Series>)>> {
         let directory = self.read_contents(&batch.header, batch.directory_offset)?;
-        let entries = <[DirectoryEntry]>::ref_from_bytes(&directory).ok().context("a directory has a partial entry")?;
+        let entries = parse_directory(&directory)?;
         let (mut offset, mut results) = (batch.directory_offset + directory.len() as u64, Vec::new());
         for DirectoryEntry { loop_id, size } in entries {
             if loops.binary_search(&loop_id.get()).is_ok() {

@@ -8,6 +8,8 @@ use zstd::zstd_safe::CParameter;
 
 /// The words at the start of a row that hold its [`Stamp`].
 pub const STAMP_WIDTH: usize = 5;
+/// The bits of a cell whose column was not kept at that time. It is a NaN that no arithmetic produces.
+pub const ABSENT_CELL: u32 = u32::MAX;
 const UNKNOWN_OFFSET: Time = Time::MIN;
 const COMPRESSION_LEVEL: i32 = 1;
 
@@ -76,14 +78,37 @@ impl Series {
         Self { words: rows.flatten().copied().collect(), ..Self::new(column_count) }
     }
 
-    /// Sorts the rows by time, and removes repetitions.
+    /// Sorts the rows by time, and joins those with one stamp unless a cell differs.
     pub fn sort_rows(&mut self) {
-        if !self.list_rows().is_sorted_by(|left, right| left < right) {
-            let mut rows = Vec::from_iter(self.list_rows());
-            rows.sort();
-            rows.dedup();
-            self.words = rows.concat();
+        if self.list_rows().is_sorted_by(|left, right| left[..STAMP_WIDTH] < right[..STAMP_WIDTH]) {
+            return;
         }
+        let (mut rows, mut words) = (Vec::from_iter(self.list_rows()), Vec::<u32>::with_capacity(self.words.len()));
+        rows.sort();
+        for row in rows {
+            let last_start = words.len().saturating_sub(self.width);
+            let last_row = &mut words[last_start..];
+            let is_compatible = |(&left, &right): (&u32, &u32)| left == right || left.max(right) == ABSENT_CELL;
+            if last_row.starts_with(&row[..STAMP_WIDTH]) && last_row.iter().zip(row).all(is_compatible) {
+                last_row.iter_mut().zip(row).for_each(|(cell, &other)| *cell = other.min(*cell));
+            } else {
+                words.extend(row);
+            }
+        }
+        self.words = words;
+    }
+
+    /// Returns the rows with a stamp or a cell that `other` lacks. Both series must be sorted.
+    pub fn list_rows_missing_in<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a [u32]> {
+        let mut other_rows = other.list_rows().peekable();
+        self.list_rows().filter(move |row| {
+            let has_cell = |(&cell, &other): (&u32, &u32)| cell == other || cell == ABSENT_CELL;
+            let mut is_missing = true;
+            while let Some(other) = other_rows.next_if(|other| other[..STAMP_WIDTH] <= row[..STAMP_WIDTH]) {
+                is_missing &= !(other.starts_with(&row[..STAMP_WIDTH]) && row.iter().zip(other).all(has_cell));
+            }
+            is_missing
+        })
     }
 
     /// Each word becomes its difference from the previous row's. Bytes of equal significance in one column then stand together.

@@ -1,7 +1,9 @@
-//! The two threads of a replica's history. One takes the samples and never waits for the disk, and the other writes them.
+//! The two local threads of a replica's history. One takes the samples and never waits for the disk, and the other writes them.
 
 use crate::collector::{Collector, Format, RecentSample};
-use crate::query::{Query, SamplesRequest, SamplesResponse};
+use crate::inventory::{LocalHistory, RepairRequest, RepairResponse, run_query};
+use crate::query::{SamplesRequest, SamplesResponse};
+use crate::repair::Repair;
 use crate::segment::{Batch, Tier};
 use crate::store::{Limits, Store, Usage};
 use anyhow::{Context, Result, ensure};
@@ -10,12 +12,12 @@ use quorumloop_configuration::Configuration;
 use quorumloop_engine::{SampleBuffer, SampleQueues};
 use quorumloop_node::{DiskSpace, STOP_TIMEOUT, read_system_clock};
 use quorumloop_recorder::compute_checkpoint_reserve;
-use quorumloop_wire::{LoopId, NodeId, Time};
+use quorumloop_wire::{ClusterId, LoopId, NodeId, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread::{JoinHandle, park_timeout};
 use std::time::{Duration, Instant};
 
@@ -39,13 +41,16 @@ pub struct HistoryReport {
 
 /// What the threads and the handlers share. No worker uses it.
 pub struct History {
-    node_id: NodeId,
+    pub(crate) node_id: NodeId,
     queues: Arc<SampleQueues>,
     configuration: Mutex<Arc<Configuration>>,
     data_directory: PathBuf,
     collector: Mutex<Collector>,
     store: Mutex<Store>,
     report: Mutex<HistoryReport>,
+    saved_batch_count: AtomicU64,
+    /// The progress of a handover, which holds this lock while it copies.
+    pub(crate) handover: Mutex<Repair>,
     is_stopping: AtomicBool,
     is_complete: AtomicBool,
 }
@@ -91,7 +96,7 @@ impl Sampler {
     }
 
     fn run_until_stopped(mut self) {
-        while !self.history.is_stopping.load(SeqCst) {
+        while !self.history.is_stopping() {
             park_timeout(POLL_INTERVAL);
             self.take_samples();
         }
@@ -130,6 +135,8 @@ impl History {
             data_directory,
             collector: Mutex::default(),
             report: Mutex::default(),
+            saved_batch_count: 0.into(),
+            handover: Mutex::default(),
             is_stopping: false.into(),
             is_complete: false.into(),
         });
@@ -151,20 +158,29 @@ impl History {
         *self.configuration.lock() = configuration;
     }
 
-    pub(crate) fn save_batch(&self, batch: &Batch) -> Result<()> {
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.is_stopping.load(SeqCst)
+    }
+
+    pub(crate) fn count_saved_batches(&self) -> u64 {
+        self.saved_batch_count.load(SeqCst)
+    }
+
+    /// Returns `None` without calling `update` if a budget of 0 turns the history off, which leaves its files.
+    pub(crate) fn update_store<T>(&self, update: impl FnOnce(&mut Store, Limits) -> Result<T>) -> Result<Option<T>> {
         let mut store = self.store.lock();
         let (configuration, had_deleted_early) = (self.read_configuration(), store.has_deleted_early);
-        // A budget of 0 turns the history off, and leaves its files.
-        if configuration.telemetry.budget_mib != Some(0) {
-            store.write_batch(batch, compute_limits(&configuration, &self.data_directory)?)?;
+        if configuration.telemetry.budget_mib == Some(0) {
+            return Ok(None);
         }
+        let output = update(&mut store, compute_limits(&configuration, &self.data_directory)?)?;
         if store.has_deleted_early && !had_deleted_early {
             let [fast, slow] = Tier::ALL.map(|tier| store.measure_usage(tier).hour_count);
             tracing::warn!(
                 "the history has reached telemetry.budget_mib or the free space, with {fast} hours at the full rate and {slow} at 1 Hz"
             );
         }
-        Ok(())
+        Ok(Some(output))
     }
 
     fn write_until_stopped(&self) {
@@ -172,7 +188,8 @@ impl History {
             let is_complete = self.is_complete.load(SeqCst);
             let batch = self.collector.lock().unsaved_batches.front().cloned();
             let result = batch.map(|batch| {
-                self.save_batch(&batch)?;
+                self.update_store(|store, limits| store.write_batch(&batch, limits))?;
+                self.saved_batch_count.fetch_add(1, SeqCst);
                 let mut collector = self.collector.lock();
                 collector.unsaved_batches.retain(|other| !Arc::ptr_eq(other, &batch));
                 if collector.unsaved_batches.is_empty() {
@@ -205,14 +222,34 @@ impl History {
         visit(&self.collector.lock().recent_samples)
     }
 
+    fn check_budget(&self) -> Result<()> {
+        let budget_mib = self.read_configuration().telemetry.budget_mib;
+        ensure!(budget_mib != Some(0), "it keeps no history: telemetry.budget_mib is 0");
+        Ok(())
+    }
+
     pub fn answer_request(&self, request: &SamplesRequest) -> Result<SamplesResponse> {
-        let configuration = self.read_configuration();
-        ensure!(configuration.telemetry.budget_mib != Some(0), "it keeps no history: telemetry.budget_mib is 0");
-        let mut query = Query::new(request, configuration.cluster.id)?;
-        // In this order, a batch that is written meanwhile is found.
-        self.collector.lock().list_batches().for_each(|batch| query.add_batch(batch));
-        query.add_segments(&self.data_directory.join(DIRECTORY_NAME)).context("cannot read the history")?;
-        Ok(query.create_response())
+        self.check_budget()?;
+        Ok(run_query(self, request)?.create_response())
+    }
+
+    pub fn answer_repair_request(&self, request: &RepairRequest) -> Result<RepairResponse> {
+        self.check_budget()?;
+        request.create_response(self)
+    }
+}
+
+impl LocalHistory for History {
+    fn get_cluster_id(&self) -> ClusterId {
+        self.read_configuration().cluster.id
+    }
+
+    fn get_directory(&self) -> PathBuf {
+        self.data_directory.join(DIRECTORY_NAME)
+    }
+
+    fn visit_batches(&self, visit: &mut dyn FnMut(&Batch)) {
+        self.collector.lock().list_batches().for_each(visit);
     }
 }
 

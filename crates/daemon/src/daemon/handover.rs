@@ -7,7 +7,7 @@ use quorumloop_configuration::apply::HandoverRequest;
 use quorumloop_configuration::management::Handlers;
 use quorumloop_engine::Shard;
 use quorumloop_history::History;
-use quorumloop_wire::{NodeId, ShardId, Time};
+use quorumloop_wire::{NodeId, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
@@ -25,8 +25,9 @@ struct Progress {
     has_failed: bool,
     /// Of the audit log.
     entry_count: usize,
-    /// See [`History::copy_samples`].
-    next_times: [Time; 2],
+    /// Of the history.
+    window_count: usize,
+    sample_count: usize,
 }
 
 struct Handover {
@@ -54,14 +55,17 @@ impl Handover {
             });
         };
         self.services.copy_audit_log(peers, note_entries).context("cannot copy the audit log")?;
-        let next_times =
-            shards.iter().map(|shard| self.progress.lock()[&shard.id].next_times).min().unwrap_or_default();
-        let note_progress = |next_times, sample_count| {
-            let task = Some(format!("copies the history, and has got {sample_count} samples"));
-            self.update_progress(shards, |progress| (progress.next_times, progress.task) = (next_times, task.clone()));
+        let note_progress = |sample_count| {
+            self.update_progress(shards, |progress| {
+                progress.window_count += 1;
+                progress.sample_count += sample_count;
+                let Progress { window_count, sample_count, .. } = *progress;
+                progress.task =
+                    Some(format!("copies the history, and has got {sample_count} samples in {window_count} windows"));
+            });
         };
-        let loops = Vec::from_iter(shards.iter().flat_map(|shard| shard.get_active_loops()));
-        self.history.copy_samples((&loops, peers), next_times, note_progress).context("cannot copy the history")
+        let loops = shards.iter().map(|shard| shard.loops.clone()).collect();
+        self.history.copy_samples(loops, peers, note_progress).context("cannot copy the history")
     }
 
     /// Shards with the same former members are copied together.

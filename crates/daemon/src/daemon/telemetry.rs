@@ -356,6 +356,9 @@ impl Telemetry {
         if let Some(history) = self.observer.history.clone() {
             let recent = history.clone();
             handlers.add_handler(move |request: RecentSamplesRequest| request.create_response(&recent));
+            history.clone().start_repair()?;
+            let compared = history.clone();
+            handlers.add_handler(serialize_calls("compare", move |request| compared.answer_repair_request(&request))?);
             handlers.add_handler(serialize_calls("export", move |request| history.answer_request(&request))?);
         }
         Ok(())

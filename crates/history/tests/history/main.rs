@@ -1,5 +1,8 @@
 //! Four replicas' histories on disk, from the samples to the export, without a network.
 
+mod repair;
+mod retention;
+
 use anyhow::{Result, bail};
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::init::{DeploymentParameters, create_deployment};
@@ -64,6 +67,12 @@ impl Site {
             utc_offset: Some(0),
             _directory: directory,
         }
+    }
+
+    /// `settings` replace the table `telemetry`.
+    fn set_telemetry(&mut self, settings: &str) {
+        let text = self.configuration.text.split("\n[telemetry]").next().unwrap();
+        self.configuration = self.configuration.parse_revision(&format!("{text}\n[telemetry]\n{settings}\n")).unwrap();
     }
 
     /// Gives each sample of `interval_s` twice to the `replicas`, as a standby copy does, and saves each complete batch.
@@ -134,10 +143,16 @@ impl Replica {
     }
 }
 
+type AnswerRequest<'a> = dyn Fn(NodeId, &SamplesRequest) -> Result<SamplesResponse> + Sync + 'a;
+
+fn send_to_each(answer_request: &AnswerRequest) -> impl Fn(&[NodeId], &SamplesRequest) -> Vec<Result<SamplesResponse>> {
+    move |node_ids, request| node_ids.iter().map(|&id| answer_request(id, request)).collect()
+}
+
 /// Returns the rows without the header and the date.
-fn run_export(export: &Export, send_request: &SendRequest) -> (Vec<String>, ExportSummary) {
+fn run_export(export: &Export, send_request: &AnswerRequest) -> (Vec<String>, ExportSummary) {
     let mut bytes = Vec::new();
-    let (summary, result) = export.write_rows(send_request, &mut bytes, drop);
+    let (summary, result) = export.write_rows(&send_to_each(send_request), &mut bytes, drop);
     result.unwrap();
     (String::from_utf8(bytes).unwrap().lines().skip(1).map(|line| line[11..].into()).collect(), summary)
 }
@@ -234,7 +249,7 @@ fn two_answers_leave_the_gaps_uncertain_and_one_is_an_error() {
     let (rows, summary) = run_export(&export, &answer_below(2));
     assert!(rows.len() == 2 && summary.has_uncertain_gaps);
     let mut bytes = Vec::new();
-    let error = export.write_rows(&answer_below(1), &mut bytes, drop).1.unwrap_err();
+    let error = export.write_rows(&send_to_each(&answer_below(1)), &mut bytes, drop).1.unwrap_err();
     assert_eq!((&*error.to_string(), bytes.len()), ("1 replicas of a/0 answer, expected at least 2", 0));
 }
 
@@ -308,20 +323,16 @@ fn a_loop_or_a_channel_that_is_added_later_has_no_earlier_values() {
     let mut site = Site::new(3);
     site.loops = 0..2;
     site.run_replicas(0..4, 0..1).unwrap();
-    let text = site.configuration.text.replacen(
-        "\n[",
-        "\n[telemetry]\nrate_hz = 2\nfast_channels = ['hydrogen', 'frequency']\n[",
-        1,
-    );
-    (site.configuration, site.loops) = (site.configuration.parse_revision(&text).unwrap(), 1..3);
+    site.set_telemetry("rate_hz = 2\nfast_channels = ['hydrogen', 'frequency']");
+    site.loops = 1..3;
     site.run_replicas(0..4, 1..2).unwrap();
     let mut export = site.create_export(2, 0..2);
     export.columns.push(OutputColumn { name: "hydrogen".into(), is_measured: true });
     let rows = run_export(&export, &|id, request| site.answer_request(id, request)).0;
     let expected = [
-        "0.000Z,a/1,1000.0,,stale",
+        "0.000Z,a/1,1000.0,,partial",
         "0.000Z,a/2,,,gap",
-        "0.500Z,a/1,1250.0,,stale",
+        "0.500Z,a/1,1250.0,,partial",
         "1.000Z,a/1,1000.0,1000.0,ok",
         "1.000Z,a/2,2000.0,2000.0,ok",
     ];
@@ -329,52 +340,62 @@ fn a_loop_or_a_channel_that_is_added_later_has_no_earlier_values() {
 }
 
 #[test]
-fn hours_are_counted_so_that_a_wrong_clock_deletes_only_its_own_duration() {
+fn three_answers_leave_a_gap_uncertain_if_one_replica_has_its_samples() {
     let mut site = Site::new(1);
-    site.limits.hour_count = 3;
-    for hour in [0, 1, 2, 500_000] {
-        site.run_replicas(0..2, hour * 3600..hour * 3600 + 1).unwrap();
+    for (replicas, interval_s) in [(0..4, 0..2), (2..4, 2..4), (2..4, 50_000..50_001)] {
+        site.run_replicas(replicas, interval_s).unwrap();
     }
-    site.run_replicas(0..2, 7201..7202).unwrap();
-    assert_eq!(Tier::ALL.map(|tier| site.replicas[0].store.measure_usage(tier).hour_count), [3, 3]);
-    assert_eq!(list_gaps(&site.export_rows(1, 0..7202)), ["08:00:00.000", "09:00:01.000"]);
+    let answer_below_3 = |id, request: &_| if id < 3 { site.answer_request(id, request) } else { bail!("refused") };
+    let is_uncertain =
+        |interval_s| run_export(&site.create_export(1, interval_s), &answer_below_3).1.has_uncertain_gaps;
+    assert_eq!([0..2, 0..3, 10..40_000, 10..90_000].map(is_uncertain), [false, true, false, true]);
 }
 
 #[test]
-fn the_budget_keeps_the_newest_samples_and_the_slow_tier_for_longer() {
-    let mut site = Site::new(4);
-    site.limits.budget = 256 << 10;
-    site.run_replicas(0..2, 0..4000).unwrap();
-    let paths = [site.list_files(0, "fast"), site.list_files(0, "slow")].concat();
-    let size: u64 = paths.iter().map(|path| path.metadata().unwrap().len().next_multiple_of(4096)).sum();
-    assert!((200 << 10..=256 << 10).contains(&size), "{size}");
-    let [fast, slow] = [60, 1].map(|rate_hz| site.export_rows(rate_hz, 0..4000));
-    assert_eq!(list_gaps(&fast), ["08:00:00.000"; 4]);
-    assert!(fast.len() / 60 > 200 && slow.len() > fast.len() / 60, "{} {}", fast.len(), slow.len());
+fn replicas_with_different_channels_confirm_the_cells_that_two_of_them_have() {
+    let mut site = Site::new(1);
+    for (replicas, channels) in [(0..1, "'frequency'"), (1..2, "'hydrogen'"), (2..4, "'frequency', 'hydrogen'")] {
+        site.set_telemetry(&format!("rate_hz = 2\nfast_channels = [{channels}]"));
+        site.run_replicas(replicas, 0..1).unwrap();
+    }
+    let mut export = site.create_export(2, 0..1);
+    export.columns.push(OutputColumn { name: "hydrogen".into(), is_measured: true });
+    for silent_id in [3, 4] {
+        let answer_request =
+            |id, request: &_| if id != silent_id { site.answer_request(id, request) } else { bail!("refused") };
+        assert_eq!(
+            run_export(&export, &answer_request).0,
+            ["08:00:00.000Z,a/0,0.0,0.0,ok", "08:00:00.500Z,a/0,250.0,250.0,ok"]
+        );
+    }
 }
 
 #[test]
-fn a_full_disk_costs_old_files_and_the_newest_minute_waits_in_memory() {
+fn a_negative_offset_makes_no_gap_before_the_first_row_of_a_long_interval() {
     let mut site = Site::new(1);
-    site.run_replicas(0..2, 0..10).unwrap();
-    site.run_replicas(0..2, 3600..3610).unwrap();
-    site.limits = Limits { available_size: 1 << 20, required_reserve: 2 << 20, ..UNLIMITED };
-    for (replica, slot) in (0..2).flat_map(|replica| (361..371).map(move |slot| (replica, slot))) {
-        // The disk fails at the first attempt, and so ends this run after one sample.
-        let error = site.run_replicas(replica..replica + 1, 10 * slot..10 * slot + 1).unwrap_err();
-        assert!(error.to_string().contains("the disk is full"), "{error}");
-        site.replicas[replica].collector.close_batches(Time::MAX);
-    }
-    assert!(site.list_files(0, "fast").is_empty() && site.list_files(0, "slow").is_empty());
-    let in_memory = site.export_rows(1, 0..3710);
-    assert_eq!(in_memory.iter().filter(|row| row.ends_with("ok")).count(), 6);
-    site.replicas.iter_mut().for_each(|replica| replica.save_batches(Time::MAX, UNLIMITED).unwrap());
-    assert_eq!(site.export_rows(1, 0..3710), in_memory);
+    site.utc_offset = Some(-300_000_000);
+    site.run_replicas(0..2, 0..41).unwrap();
+    // So many loops make a window one slot.
+    site.loops = 0..1000;
+    let export = Export { rate: Rate { rate_hz: 1, interval_s: 40 }, ..site.create_export(1, 0..40) };
+    let rows = run_export(&export, &|id, request| site.answer_request(id, request)).0;
+    assert_eq!(Vec::from_iter(rows.iter().filter(|row| row.contains("a/0,"))), ["08:00:39.700Z,a/0,0.0,ok"]);
+}
 
-    std::fs::remove_dir_all(&site.replicas[0].directory).unwrap();
-    site.limits = UNLIMITED;
-    site.run_replicas(0..2, 3710..3711).unwrap();
-    assert_eq!(site.export_rows(1, 3710..3711), ["09:01:50.000Z,a/0,0.0,ok"]);
+#[test]
+fn the_rates_and_channels_of_former_settings_are_found_in_their_time() {
+    let mut site = Site::new(1);
+    for (settings, interval_s) in [("rate_hz = 20\nfast_channels = ['hydrogen']", 0..2), ("rate_hz = 10", 2..4)] {
+        site.set_telemetry(settings);
+        site.run_replicas(0..2, interval_s).unwrap();
+    }
+    let has_rows = |(rate_hz, name, interval_s): (_, &str, _)| {
+        let columns = vec![OutputColumn { name: name.into(), is_measured: true }];
+        let export = Export { columns, ..site.create_export(rate_hz, interval_s) };
+        export.has_initial_rows(&send_to_each(&|id, request| site.answer_request(id, request)), true)
+    };
+    let cases = [(20, "hydrogen", 0..4), (60, "hydrogen", 0..4), (10, "hydrogen", 2..4), (20, "frequency", 0..4)];
+    assert_eq!(cases.map(has_rows), [true, false, false, false]);
 }
 
 #[test]
@@ -422,8 +443,16 @@ fn a_worker_fills_every_queue_without_allocating_and_then_counts_its_samples_as_
 
 #[test]
 fn a_request_beyond_the_limits_is_refused() {
-    let (site, request) =
-        (Site::new(1), SamplesRequest { loops: vec![0], column_names: vec!["a".into()], rate_hz: 60, slots: 0..1 });
+    let (site, request) = (
+        Site::new(1),
+        SamplesRequest {
+            loops: vec![0],
+            column_names: vec!["a".into()],
+            rate_hz: 60,
+            slots: 0..1,
+            has_all_rates: false,
+        },
+    );
     assert!(site.answer_request(0, &request).is_ok());
     for request in [
         SamplesRequest { slots: i64::MIN..i64::MAX, ..request.clone() },
