@@ -265,6 +265,9 @@ tests:
       - { series: 'quorumloop_alarmed_loops{instance="a",role="replica",alertname="x",alarm="latched"}', values: 1+1x4 }
       - { series: 'quorumloop_alarmed_loops{instance="a",role="replica",alertname="y",alarm="latched"}', values: 1+1x4 }
       - { series: 'quorumloop_alarmed_loops{instance="b",alarm="latched"}', values: 1+1x4 }
+      - { series: 'quorumloop_alarmed_loops{instance="a",role="replica",alertname="x",alarm="late_output"}', values: 1+1x4 }
+      - { series: 'quorumloop_alarmed_loops{instance="a",role="replica",alertname="y",alarm="late_output"}', values: 1+1x4 }
+      - { series: 'quorumloop_alarmed_loops{instance="b",alarm="late_output"}', values: 1+1x4 }
       - { series: 'quorumloop_alarmed_loops{instance="a",role="replica",alertname="x",alarm="device_failed"}', values: 1+1x4 }
       - { series: 'quorumloop_alarmed_loops{instance="a",role="replica",alertname="y",alarm="device_failed"}', values: 1+1x4 }
       - { series: 'quorumloop_alarmed_loops{instance="b",alarm="device_failed"}', values: 1+1x4 }
@@ -288,4 +291,4 @@ tests:
       - { series: 'quorumloop_dropped_total{instance="b",reason="devices_differ"}', values: 1+1x4 }
     promql_expr_test:
       # All but QuorumloopDeadlineMarginLow. A rule that cannot be evaluated also fails the test.
-      - { eval_time: 60s, expr: 'count(ALERTS{instance!="a",alertstate="firing"})', exp_samples: [{ labels: "{}", value: 17 }] }
+      - { eval_time: 60s, expr: 'count(ALERTS{instance!="a",alertstate="firing"})', exp_samples: [{ labels: "{}", value: 18 }] }

@@ -101,6 +101,12 @@ groups:
           severity: critical
         annotations:
           summary: "{{ $labels.node }} cannot read or write the equipment of {{ $value }} loops of {{ $labels.site }}. `quorumloop status` gives the cause."
+      - alert: QuorumloopLateOutput
+        expr: quorumloop_alarmed_loops{alarm="late_output", role!="replica"} > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.node }} has applied setpoints after their deadline on {{ $value }} loops of {{ $labels.site }}."
       # A failure can start and end between two scrapes.
       - alert: QuorumloopDeviceErrors
         expr: increase(quorumloop_device_errors_total{role!="replica"}[5m]) > 0

@@ -8,6 +8,7 @@ use clap::Args;
 use quorumloop_client::fleet::FleetOverview;
 use quorumloop_client::status::fetch_status;
 use quorumloop_configuration::Configuration;
+use quorumloop_configuration::apply::read_running_parts;
 use quorumloop_controller::Registry;
 use serde::Serialize;
 use std::fmt::Display;
@@ -71,8 +72,14 @@ impl StatusArguments {
 
     /// Returns the text, and whether the exit status is 0.
     fn query_deployment(&self, file: &Configuration, registry: &Registry) -> Result<(String, bool)> {
-        // A replica that stops returns with the file, so only `--safe-to-stop` judges the nodes by that.
-        let running = self.safe_to_stop.is_none().then(|| file.find_running_configuration(registry)).flatten();
+        let running = match self.safe_to_stop {
+            None => file.find_running_configuration(registry),
+            // A node that stops returns with the later of the file and the generation that it has stored.
+            Some(_) => {
+                let latest = read_running_parts(&file.path, Ok(file.clone()), registry, true)?.remove(0);
+                Some(latest.configuration).filter(|latest| latest.plan.generation > file.plan.generation)
+            }
+        };
         let configuration = running.as_ref().unwrap_or(file);
         let node = self.safe_to_stop.as_ref().map(|name| configuration.get_node_by_name(name)).transpose()?;
         let (loops, mut status) = (self.selection.select_loops(configuration)?, fetch_status(configuration));

@@ -200,3 +200,17 @@ fn a_clock_that_differs_from_two_replicas_raises_an_alarm() {
     offsets.iter().for_each(|offset_ns| offset_ns.store(0, Relaxed));
     site.wait_for_alarm("sensor0", "clock is not synchronized", false);
 }
+
+#[test]
+fn the_file_of_a_replacements_host_approves_its_stop_only_beside_three_members() {
+    let mut site = Site::install_hosts(1);
+    site.add_replica("replica4", 7);
+    site.remove_replica("replica0");
+    site.install_replica("replica4", "");
+    fs::copy(site.get_path("quorumloop.toml"), site.get_path("installed.toml")).unwrap();
+    site.run_command("apply", 0);
+    let command = "status -c installed.toml --safe-to-stop replica4";
+    site.run_command(&format!("{command} --wait-s 60"), 0);
+    site.stop_node("replica1", Signal::KILL);
+    assert!(site.run_command(command, 1).contains("not safe to stop replica4: replica1 "));
+}

@@ -57,6 +57,8 @@ fn each_loop_follows_its_rating_and_an_edit_of_it_keeps_commands_and_trips() {
     let status =
         site.wait_for_status("command clamped: its active_power_kw is outside the present range of -3000 to 3000");
     assert!(status.contains("active_power_kw=4000"), "{status}");
+    let has_condition = |line: &str| line.contains("condition=\"command clamped\"") && !line.ends_with(" 0");
+    crate::wait_until("the alert has its metric", || site.scrape_metrics(1).lines().any(has_condition));
 }
 
 #[test]

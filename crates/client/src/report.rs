@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 
 /// The number of seconds that the recent figures cover.
 pub const RECENT_DURATION_S: usize = 10;
+/// The threshold of the alert `QuorumloopDeadlinesMissed`.
+pub const MISS_PPM_MAX: u64 = 1000;
 /// Latency buckets divide the period equally.
 pub const LATENCY_BUCKET_COUNT: usize = 32;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -86,6 +88,10 @@ pub struct NodeReport {
     pub counters: Counters,
     /// Only from an actuator node.
     pub deadlines: Option<Deadlines>,
+    /// From an actuator node with a partner: the share of the last 30 s that it has repeatedly missed and the partner has not.
+    pub covered_miss_ppm: u64,
+    /// From a sensor node with a partner.
+    pub invalid_readings: Vec<InvalidReading>,
     pub stalled_loops: Vec<LoopId>,
     /// The loops whose last setpoints from this actuator node are a trip, or those of the unknown state.
     pub tripped_loops: Vec<LoopId>,
@@ -116,6 +122,18 @@ pub struct NodeReport {
     /// By loop and source: a replica's age of the oldest reading that the controller uses. Only for the metrics.
     #[serde(skip)]
     pub reading_ages_s: BTreeMap<(LoopId, usize), f64>,
+}
+
+/// A reading that the controller uses, and that a sensor node has recently lacked.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct InvalidReading {
+    pub loop_id: LoopId,
+    pub source: usize,
+    pub channel: usize,
+    /// False if it is valid again, after it was stale in the last seconds.
+    pub is_current: bool,
+    /// It is invalid for longer than the controller allows.
+    pub is_stale: bool,
 }
 
 /// The authenticated datagrams that one of two networks has delivered from one peer.
@@ -217,6 +235,9 @@ pub struct LinkReport {
     /// The time since this node first heard any process of the peer.
     #[serde(default)]
     pub first_heard_age_ns: Option<Time>,
+    /// How often the peer has been heard again after a silence, in the last 30 s.
+    #[serde(default)]
+    pub interruption_count: usize,
 }
 
 /// What is wrong with a replica's recent datagrams, in order of severity.

@@ -510,11 +510,20 @@ impl Inbox {
             if caused_at < clock.now - node.cluster.settings.timing.delay_bound_ns {
                 block.push_record(&Record::LateHop { peer: link.peer, caused_at });
             }
-            if caused_at != Time::MAX && clock.monotonic >= link.witness_at.load(Relaxed) {
-                let interval = WITNESS_PERIODS * node.cluster.settings.timing.period_ns;
-                link.witness_at.store(clock.monotonic + interval, Relaxed);
-                block.push_record(&Record::Heard { peer: link.peer });
+            if caused_at != Time::MAX {
+                link.record_presence(node.cluster.settings.timing, clock, block);
             }
+        }
+    }
+}
+
+impl Link {
+    /// Records from time to time that the peer is heard.
+    #[inline]
+    pub(crate) fn record_presence(&self, timing: Timing, clock: Clock, block: &mut BlockWriter) {
+        if clock.monotonic >= self.witness_at.load(Relaxed) {
+            self.witness_at.store(clock.monotonic + WITNESS_PERIODS * timing.period_ns, Relaxed);
+            block.push_record(&Record::Heard { peer: self.peer });
         }
     }
 }

@@ -348,8 +348,14 @@ impl Service for SensorService {
         block.start_shifted_block(clock, clock.now - wall.now);
         let (period, is_repeat) = (timing.get_period(clock.now), lane.take_repeat(block));
         for datagram in inbox.get_datagrams().filter(|datagram| datagram.kind != Kind::Clock) {
-            if let Err(reason) = state.store_feedback((node, lane), datagram, (period, clock)) {
-                lane.count_drops(&lane.links[datagram.link_index], reason, 1);
+            let link = &lane.links[datagram.link_index];
+            match state.store_feedback((node, lane), datagram, (period, clock)) {
+                Err(reason) => lane.count_drops(link, reason, 1),
+                // The feedback of one actuator node hides that its partner's does not arrive.
+                Ok(()) if link.role == Role::Actuator && lane.shard.devices[0].second_actuator.is_some() => {
+                    link.record_presence(timing, clock, block)
+                }
+                Ok(()) => {}
             }
         }
         let next_tick = timing.get_tick(period + 1) - clock.get_offset();

@@ -48,7 +48,7 @@ pub struct Total {
 #[derive(Debug, Serialize)]
 pub struct FleetOverview {
     pub is_healthy: bool,
-    /// By the name of an additive column.
+    /// By the name of an additive column, to which each further unit of that name is added in parentheses.
     pub totals: BTreeMap<String, Total>,
     pub sites: Vec<MemberStatus>,
     #[serde(skip)]
@@ -76,11 +76,13 @@ pub fn fetch_member_status(configuration: Configuration) -> Result<FleetStatus> 
 
 fn find_cause(status: &FleetStatus) -> Option<String> {
     let alarms = status.sites.iter().flat_map(|site| &site.alarms).map(ToString::to_string);
-    let loops = status
-        .loops
-        .iter()
-        .filter(|it| it.find_fault_rank().is_some())
-        .map(|it| format!("{} is {}", it.name, it.state));
+    let loops =
+        status.loops.iter().filter(|it| it.find_fault_rank().is_some()).min_by_key(|it| it.find_fault_rank()).map(
+            |first| match status.loops.iter().filter(|it| it.state == first.state).count() {
+                1 => format!("{} is {}", first.name, first.state),
+                count => format!("{} and {} more are {}", first.name, count - 1, first.state),
+            },
+        );
     let warnings = status.nodes.iter().filter_map(|node| Some(format!("{}: {}", node.name, node.warnings.first()?)));
     let misses =
         status.sites.iter().filter(|site| site.has_recurring_misses).map(|_| "it keeps missing deadlines".into());
@@ -140,7 +142,11 @@ impl FleetOverview {
             let (value, loop_count) = (values.clone().map(|&value| f64::from(value)).sum(), values.count());
             (column.name.clone(), Total { value, unit: column.unit.clone(), loop_count })
         };
-        let totals = columns.iter().filter(|column| column.is_additive).map(sum_column).collect();
+        let mut totals = BTreeMap::new();
+        for (name, total) in columns.iter().filter(|column| column.is_additive).map(sum_column) {
+            let key = if totals.contains_key(&name) { format!("{name} ({})", total.unit) } else { name };
+            totals.insert(key, total);
+        }
         Self { is_healthy: sites.iter().all(|site| site.state == MemberState::Healthy), totals, sites, columns }
     }
 }

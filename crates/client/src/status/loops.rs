@@ -71,6 +71,7 @@ pub fn list_loops(
     for loop_id in configuration.get_loops() {
         let (shard, site) = (configuration.cluster.find_shard(loop_id), configuration.get_site_of(loop_id));
         let replicas = shard.iter().flat_map(|shard| &shard.replicas).filter_map(|&node_id| find_report(node_id));
+        let has_reports = replicas.clone().count() >= WEAK_QUORUM_SIZE;
         let claims = replicas.filter_map(|report| Some((&report.columns[..], &report.samples.get(&loop_id)?[..])));
         let (columns, sample) = find_agreed_sample(&Vec::from_iter(claims)).unzip();
         let actuators = site.get_actuators().filter_map(find_report);
@@ -84,8 +85,9 @@ pub fn list_loops(
             (Some(state), _) if FAULT_STATES.contains(&state) => state,
             (_, Some(false)) => UNCONTROLLED,
             (Some(state), Some(true)) => state,
-            (None, Some(true)) => "controlled",
-            (_, None) => UNKNOWN,
+            // Without the replicas, a trip or a failing step would go unseen.
+            (None, Some(true)) if has_reports => "controlled",
+            _ => UNKNOWN,
         };
         let has_fault_sample = sample.is_some_and(|sample| [STALLED, FAILING, UNCONTROLLED].contains(&&*sample.state));
         let is_uncontrolled = is_stalled || has_fault_sample || is_controlled == Some(false);

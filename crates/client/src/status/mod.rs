@@ -20,22 +20,20 @@ pub(crate) use table::write_first_rows;
 pub use table::write_table;
 pub use verdict::State;
 
-use crate::report::{ColumnReport, NodeReport, Refusal, SharedSettings, fetch_reports};
+use crate::report::{ColumnReport, MISS_PPM_MAX, NodeReport, Refusal, SharedSettings, fetch_reports};
 use alarms::ConfirmedAlarms;
 use anyhow::Result;
 use quorumloop_alarm::Alarm;
 use quorumloop_configuration::settings::{Difference, SettingsFile};
+use quorumloop_configuration::votes::find_confirmed_value;
 use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind, Site};
 use quorumloop_controller::ValueNames;
 use quorumloop_engine::Shard;
 use quorumloop_wire::{LoopId, NodeId};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
-use stop_hazard::find_stop_hazard;
+use stop_hazard::{find_stop_hazard, find_unlisted_work};
 use verdict::NodeReports;
-
-/// The threshold of the alert `QuorumloopDeadlinesMissed`.
-const MISS_PPM_MAX: u64 = 1000;
 
 #[derive(Debug, Default, Serialize)]
 pub struct FleetStatus {
@@ -131,6 +129,8 @@ impl FleetStatus {
                     status.warnings.extend(warnings);
                 }
             }
+            status.stop_hazard =
+                status.stop_hazard.or_else(|| find_unlisted_work(configuration, node.id, node_reports));
             status
         };
         let nodes: Vec<_> = configuration.nodes.iter().zip(responses).map(evaluate_node).collect();
@@ -142,7 +142,7 @@ impl FleetStatus {
             && nodes.iter().all(|node| node.state <= State::Voting && node.warnings.is_empty())
             && sites.iter().all(|site| site.controlled_loop_count == Some(site.loop_count) && site.alarms.is_empty())
             && !sites.iter().any(|site| site.has_recurring_misses);
-        let stalled_loops = find_confirmed_loops(&reports, |report| &report.stalled_loops);
+        let stalled_loops = find_confirmed_loops(configuration, &reports, |report| &report.stalled_loops);
         let (loops, columns) = loops::list_loops(configuration, &reports, &commands, &tripped_loops, &stalled_loops);
         Self {
             is_healthy,
@@ -152,7 +152,7 @@ impl FleetStatus {
             programs: programs::group_programs(configuration, &reports),
             tripped_loops,
             stalled_loops,
-            initial_state_loops: find_confirmed_loops(&reports, |report| &report.initial_state_loops),
+            initial_state_loops: find_confirmed_loops(configuration, &reports, |report| &report.initial_state_loops),
             value_names: configuration.cluster.program.get_value_names().clone(),
             loops,
             columns,
@@ -191,15 +191,22 @@ fn find_tripped_loops(
     loops.into_iter().copied().collect()
 }
 
-/// Returns the loops that `get_loops` gives for 2 or more nodes.
-fn find_confirmed_loops(reports: &[Option<&NodeReport>], get_loops: fn(&NodeReport) -> &[LoopId]) -> Vec<LoopId> {
-    let mut reporters = BTreeMap::<LoopId, (usize, usize)>::new();
-    for (node_index, report) in reports.iter().enumerate() {
+/// Returns the loops that `get_loops` gives for 2 or more members of their shards.
+fn find_confirmed_loops(
+    configuration: &Configuration,
+    reports: &[Option<&NodeReport>],
+    get_loops: fn(&NodeReport) -> &[LoopId],
+) -> Vec<LoopId> {
+    let mut reporters = BTreeMap::<LoopId, Vec<(NodeId, ())>>::new();
+    for (node_id, report) in (0..).zip(reports) {
         for &loop_id in report.iter().flat_map(|report| get_loops(report)) {
-            reporters.entry(loop_id).or_insert((node_index, node_index)).1 = node_index;
+            reporters.entry(loop_id).or_default().push((node_id, ()));
         }
     }
-    reporters.into_iter().filter(|(_, (first, last))| first != last).map(|(loop_id, _)| loop_id).collect()
+    let confirm_loop = |(loop_id, claims)| {
+        find_confirmed_value(&configuration.cluster.find_shard(loop_id)?.replicas, claims).map(|()| loop_id)
+    };
+    reporters.into_iter().filter_map(confirm_loop).collect()
 }
 
 /// The differences from the file beyond [`SharedSettings`].
@@ -261,6 +268,11 @@ impl NodeStatus {
             worst = worst.max(node_reports.evaluate_replica(shard, replica));
             let votes = shard.get_active_devices().filter_map(|device| node_reports.find_votes(shard, device, replica));
             voting_loop_count += votes.map(|votes| votes.matching_loop_count).sum::<usize>();
+        }
+        let is_joining = |shard: &&Shard| shard.find_incoming() == Some(node_id) && !shard.has_member(node_id);
+        if let Some(shard) = configuration.cluster.shards.iter().find(is_joining) {
+            self.warnings
+                .push(format!("it has not joined shard {}, which has 3 members: run `quorumloop apply`", shard.id));
         }
         if shards.clone().next().is_none() {
             (self.voting_loop_count, self.stop_hazard) = (Some(0), None);

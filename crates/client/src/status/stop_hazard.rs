@@ -3,10 +3,10 @@
 use super::State;
 use super::verdict::NodeReports;
 use crate::report::SharedSettings;
-use quorumloop_alarm::Scope;
+use quorumloop_alarm::{Alarm, AlarmKind, Scope};
 use quorumloop_configuration::Configuration;
 use quorumloop_engine::Shard;
-use quorumloop_wire::NodeId;
+use quorumloop_wire::{NodeId, ShardId};
 
 struct Stop<'a> {
     configuration: &'a Configuration,
@@ -27,6 +27,31 @@ pub fn find_stop_hazard(
     (others.clone().find_map(|(replica, other)| stop.find_replica_fault(replica, other)))
         .or_else(|| others.clone().find_map(|(_, other)| stop.find_rejoin_obstacle(other)))
         .or_else(|| others.find_map(|(_, other)| stop.find_link_fault(other)))
+}
+
+/// A replica with a failing disk keeps no copy of the commands and samples that the stopped one misses.
+fn is_impairing(alarm: &Alarm) -> bool {
+    let is_about_disk = matches!(alarm.find_kind(), Some(AlarmKind::HistoryUnsaved | AlarmKind::AuditFailed));
+    is_about_disk || alarm.get_scope() == Scope::Node
+}
+
+/// Returns why the file may lack a shard of the node `stopped`. The other rules examine only the file's shards.
+pub fn find_unlisted_work(configuration: &Configuration, stopped: NodeId, reports: NodeReports) -> Option<String> {
+    let is_listed = |shard_id: &ShardId| {
+        let mut shards = configuration.cluster.shards.iter().filter(|shard| shard.id == *shard_id);
+        shards.any(|shard| shard.get_nodes().any(|id| id == stopped))
+    };
+    let remedy = "give --config the newest file";
+    if let Some(report) = reports.0[usize::from(stopped)] {
+        let shard_id = report.shards.keys().find(|shard_id| !is_listed(shard_id))?;
+        return Some(format!("it runs shard {shard_id}, which this file does not give it: {remedy}"));
+    }
+    let generations = reports.0.iter().flatten().filter_map(|report| report.generation);
+    match generations.max() {
+        None => Some("no node answers".into()),
+        Some(generation) => (generation > configuration.plan.generation)
+            .then(|| format!("it does not answer, and may have a shard in generation {generation}: {remedy}")),
+    }
 }
 
 impl Stop<'_> {
@@ -53,7 +78,7 @@ impl Stop<'_> {
         }
         let report = self.reports.0[usize::from(node_id)]?;
         // The text of an unknown alarm would be the faulty node's own.
-        let alarms = report.alarms.iter().filter(|alarm| alarm.get_scope() == Scope::Node);
+        let alarms = report.alarms.iter().filter(|alarm| is_impairing(alarm));
         let mut names =
             alarms.map(|alarm| alarm.find_kind().map_or("of a later version", |kind| kind.get_definition().name));
         names.next().map(|alarm| format!("{name} has the alarm {alarm}"))

@@ -56,10 +56,21 @@ impl NodeReports<'_> {
     }
 
     pub fn find_votes(self, shard: &Shard, device: &Device, replica: usize) -> Option<VoteCounts> {
-        let actuator = self.select_actuator(shard, device);
+        self.find_votes_at(shard, self.select_actuator(shard, device), replica)
+    }
+
+    fn find_votes_at(self, shard: &Shard, actuator: NodeId, replica: usize) -> Option<VoteCounts> {
         // The votes are by replica index, which a replacement passes to another node.
         self.find_link(shard, actuator, shard.replicas[replica])?;
         Some(self.0[usize::from(actuator)]?.shards.get(&shard.id)?.votes?[replica])
+    }
+
+    /// A signed lie is proof, even if only one actuator node has got it.
+    fn has_signed_false_setpoints(self, shard: &Shard, replica: usize) -> bool {
+        let actuators = shard.get_active_devices().flat_map(Device::get_actuators);
+        actuators
+            .filter_map(|id| self.find_votes_at(shard, id, replica))
+            .any(|votes| votes.contradicting_loop_count > 0)
     }
 
     /// True if `reporter` runs the shard with other members than `node`.
@@ -100,7 +111,9 @@ impl NodeReports<'_> {
     pub fn evaluate_replica(self, shard: &Shard, replica: usize) -> (State, &'static str) {
         let evaluate_alone = |replica| {
             let verdicts = self.get_witnesses(shard).map(|device| self.evaluate_for_device(shard, device, replica));
-            verdicts.max().expect("a shard has a witness")
+            let verdict = verdicts.max().expect("a shard has a witness");
+            let is_liar = verdict.0 != State::Disagreeing && self.has_signed_false_setpoints(shard, replica);
+            if is_liar { (State::Disagreeing, "it signed false setpoints") } else { verdict }
         };
         let failed_count =
             (0..shard.replicas.len()).filter(|&other| evaluate_alone(other).0 >= State::Unreachable).count();
@@ -150,7 +163,6 @@ impl NodeReports<'_> {
         }
         match self.find_votes(shard, device, replica) {
             _ if refusals.len() >= 2 => (State::Disagreeing, refusals[0].get_description()),
-            Some(votes) if votes.contradicting_loop_count > 0 => (State::Disagreeing, "it signed false setpoints"),
             _ if unheard_count >= 2 => (State::Unreachable, "its peers do not hear it"),
             None if self.0[usize::from(self.select_actuator(shard, device))].is_some() => {
                 (State::Unknown, "the actuator node does not run a shard of the file")

@@ -17,8 +17,8 @@ struct Second {
 pub struct DeadlineCounter {
     totals: Deadlines,
     seconds: [Second; RECENT_DURATION_S],
-    /// The monotonic time of each loop's last application that ended an interruption.
-    resumption_times: BTreeMap<LoopId, Time>,
+    /// By loop: the monotonic times of the first and the last application that ended one of its recent interruptions.
+    resumption_times: BTreeMap<LoopId, (Time, Time)>,
     /// The monotonic time of the process's start, if that was part of a restart loop.
     pub looping_start_time: Option<Time>,
 }
@@ -30,6 +30,10 @@ fn divide_into_seconds(period_count: u64, period_ns: Time, monotonic: Time) -> i
         let count = period_count.min(((monotonic - start_time) / period_ns + 1) as u64);
         (*later_count < period_count).then(|| (start_time, count - std::mem::replace(later_count, count)))
     })
+}
+
+fn is_recent(time: Time, monotonic: Time) -> bool {
+    monotonic - time < RECENT_DURATION_S as Time * 1_000_000_000
 }
 
 impl DeadlineCounter {
@@ -53,13 +57,16 @@ impl DeadlineCounter {
     }
 
     pub fn note_resumption(&mut self, loop_id: LoopId, monotonic: Time) {
-        self.resumption_times.insert(loop_id, monotonic);
+        let times = self.resumption_times.entry(loop_id).or_insert((monotonic, monotonic));
+        *times = (if is_recent(times.1, monotonic) { times.0 } else { monotonic }, monotonic);
     }
 
     /// Counts `period_count` consecutive misses of one loop, of which the last was at `monotonic`.
     pub fn count_misses(&mut self, loop_id: LoopId, period_count: u64, period_ns: Time, monotonic: Time) {
-        let is_recent = |resumed_at: &Time| monotonic - resumed_at < RECENT_DURATION_S as Time * 1_000_000_000;
-        let is_recurring = self.resumption_times.get(&loop_id).is_some_and(is_recent);
+        // A pair counts the misses of an interruption after the resumption that ends it.
+        let follows_resumption =
+            |&(first_at, last_at): &(Time, Time)| first_at < monotonic && is_recent(last_at, monotonic);
+        let is_recurring = self.resumption_times.get(&loop_id).is_some_and(follows_resumption);
         self.totals.missed_count += period_count;
         // The misses of a pair of actuator nodes are counted later, when a newer second may have taken an entry.
         let newest_index = self.seconds.iter().map(|second| second.index).fold(0, i64::max);
@@ -84,9 +91,8 @@ impl DeadlineCounter {
             self.seconds.iter().filter(|second| monotonic / 1_000_000_000 - second.index < RECENT_DURATION_S as i64);
         let period_count: u64 = recent.clone().map(|second| second.applied_count + second.missed_count).sum();
         let recurring_miss_count: u64 = recent.clone().map(|second| second.recurring_miss_count).sum();
-        let is_recent = |time: Time| monotonic - time < RECENT_DURATION_S as Time * 1_000_000_000;
         Deadlines {
-            is_restart_loop: self.looping_start_time.is_some_and(is_recent),
+            is_restart_loop: self.looping_start_time.is_some_and(|time| is_recent(time, monotonic)),
             recurring_miss_ppm: recurring_miss_count.saturating_mul(1_000_000) / period_count.max(1),
             recent_missed_count: recent.clone().map(|second| second.missed_count).sum(),
             recent_margin_us: recent
@@ -101,6 +107,17 @@ impl DeadlineCounter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn misses_that_are_counted_after_their_resumption_recur_only_from_the_second_interruption_on() {
+        let (mut counter, period_ns) = (DeadlineCounter::default(), 50_000_000);
+        let shares = [100, 102].map(|time_s: Time| {
+            counter.note_resumption(0, time_s * 1_000_000_000);
+            counter.count_misses(0, 4, period_ns, time_s * 1_000_000_000);
+            counter.summarize_deadlines(period_ns, time_s * 1_000_000_000).recurring_miss_ppm
+        });
+        assert_eq!(shares, [0, 500_000]);
+    }
 
     #[test]
     fn the_recent_misses_of_an_outage_or_a_downtime_are_those_of_the_last_10_s() {

@@ -4,6 +4,7 @@ mod conditions;
 mod deadlines;
 mod failed_steps;
 mod inputs;
+mod invalid_readings;
 mod late_outputs;
 mod loop_values;
 mod lost_state;
@@ -19,6 +20,7 @@ pub use samples::add_samples;
 use deadlines::DeadlineCounter;
 use failed_steps::{FailedStep, FailedSteps};
 use inputs::StaleInputs;
+use invalid_readings::InvalidReadings;
 use late_outputs::LateOutputs;
 use loop_values::LoopValues;
 use lost_state::LostStateMonitor;
@@ -83,6 +85,7 @@ pub struct Observer {
     stalled_loops: BTreeSet<LoopId>,
     failed_steps: FailedSteps,
     late_outputs: LateOutputs,
+    invalid_readings: InvalidReadings,
     stale_inputs: StaleInputs,
     loop_values: LoopValues,
     tree: MerkleTree,
@@ -102,6 +105,7 @@ impl Observer {
             stalled_loops: BTreeSet::new(),
             failed_steps: FailedSteps::default(),
             late_outputs: LateOutputs::default(),
+            invalid_readings: InvalidReadings::default(),
             stale_inputs: StaleInputs::new(&node.cluster.program, node.cluster.settings.timing.period_ns),
             loop_values: LoopValues::new(node.cluster.clone()),
             tree: MerkleTree::default(),
@@ -146,6 +150,7 @@ impl Observer {
         self.stale_inputs.replace_program(&node.cluster.program, has_loop);
         self.late_outputs.retain_loops(has_loop);
         self.pair_misses.retain_loops(has_loop);
+        self.invalid_readings.retain_loops(has_loop);
         self.loop_values.replace_cluster(node.cluster.clone(), has_loop);
         for loop_id in self.lost_state.list_loops().into_iter().filter(|&loop_id| !has_loop(loop_id)) {
             self.lost_state.end_listing(loop_id, &mut self.alarms);
@@ -162,8 +167,12 @@ impl Observer {
         let block = Block::parse(bytes)?;
         let (clock, Some(state)) = (block.clock, self.shards.get_mut(&shard)) else { return Ok(()) };
         (state.clock_offset, state.shift) = (clock.get_offset(), block.shift);
+        let has_sensor_pair = !state.shard.devices[0].second_sources.is_empty();
         for item in block.read_items() {
             match item? {
+                Item::Frames(run) if has_sensor_pair => {
+                    self.invalid_readings.note_frames(&self.node.cluster, run, clock.monotonic)
+                }
                 Item::Frames(_) => {}
                 Item::Decisions(run) => self.observe_decisions(shard, clock, run),
                 Item::Applications(run) => self.observe_applications(shard, clock, run),
@@ -425,6 +434,8 @@ impl Observer {
                 .collect::<BTreeSet<_>>()
                 .into_iter()
                 .collect(),
+            invalid_readings: self.invalid_readings.list_readings(&self.node, clock.monotonic, timeout),
+            covered_miss_ppm: self.pair_misses.compute_covered_miss_ppm(clock.monotonic),
             generation: Some(self.node.cluster.generation),
             stalled_loops: self.stalled_loops.iter().copied().collect(),
             alarms: conditions::add_condition_alarms(&self.node, alarms).list_alarms(),

@@ -10,6 +10,12 @@ const ANSWER_TIMEOUT: Time = 2_000_000_000;
 /// Per loop. The partner asks several times a second.
 const RANGE_COUNT_MAX: usize = 256;
 
+/// The misses that the partner has covered count against this node for this long.
+const COVERED_WINDOW_DURATION: Time = 30_000_000_000;
+/// Fewer interruptions in that window can be stalls of a sound host, unless they take [`COVERED_PPM_MIN`] of it.
+const COVERED_COUNT_MIN: usize = 5;
+const COVERED_PPM_MIN: u64 = 10_000;
+
 /// What one node knows of one loop.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LoopMisses {
@@ -35,6 +41,16 @@ struct LoopState {
     /// The monotonic time of the last outcome.
     ended_at: Time,
     open_misses: VecDeque<OpenMisses>,
+    first_applied_period: Period,
+    /// The recent interruptions after that period in which the partner has applied setpoints, oldest first.
+    covered_misses: VecDeque<CoveredMisses>,
+}
+
+struct CoveredMisses {
+    end_period: Period,
+    period_count: u64,
+    /// On the monotonic clock.
+    ended_at: Time,
 }
 
 /// The loop, a number of consecutive misses at its equipment, and the monotonic time of the last.
@@ -53,7 +69,13 @@ impl LoopState {
     /// Has no outcome before the monotonic time `started_at`.
     fn new(started_at: Time, period_ns: Time) -> Self {
         let misses = LoopMisses { end_period: started_at.div_euclid(period_ns), ..LoopMisses::default() };
-        Self { misses, ended_at: started_at, open_misses: VecDeque::new() }
+        Self {
+            misses,
+            ended_at: started_at,
+            open_misses: VecDeque::new(),
+            first_applied_period: Period::MAX,
+            covered_misses: VecDeque::new(),
+        }
     }
 
     fn push_misses(&mut self, periods: Range<Period>, monotonic: Time) {
@@ -129,6 +151,7 @@ impl PairMisses {
         let state = self.loops.entry(loop_id).or_insert_with(|| LoopState::new(monotonic, self.period_ns));
         if !std::mem::replace(&mut state.misses.has_applied, true) {
             state.extend_start_misses(monotonic, self.period_ns);
+            state.first_applied_period = period;
             let shift = state.misses.move_end(period);
             for OpenMisses { periods, .. } in &mut state.open_misses {
                 *periods = periods.start + shift..periods.end + shift;
@@ -144,6 +167,17 @@ impl PairMisses {
             Some((loop_id, if state.misses.has_applied { first_period } else { Period::MIN }))
         };
         self.loops.iter().filter_map(find_first_period).collect()
+    }
+
+    /// Returns the largest share of a loop's recent periods that only the partner has applied, apart from the first interruption.
+    pub fn compute_covered_miss_ppm(&self, monotonic: Time) -> u64 {
+        let compute_ppm = |state: &LoopState| {
+            let recent = state.covered_misses.iter().filter(|it| monotonic - it.ended_at <= COVERED_WINDOW_DURATION);
+            let period_count: u64 = recent.clone().skip(1).map(|it| it.period_count).sum();
+            let ppm = period_count.saturating_mul(self.period_ns as u64) / (COVERED_WINDOW_DURATION as u64 / 1_000_000);
+            if recent.count() >= COVERED_COUNT_MIN || ppm >= COVERED_PPM_MIN { ppm.min(1_000_000) } else { 0 }
+        };
+        self.loops.values().map(compute_ppm).max().unwrap_or(0)
     }
 
     /// True while some of the periods before this process are not closed.
@@ -204,6 +238,17 @@ impl PairMisses {
                 if let Some(partner) = partner.as_ref().filter(|partner| partner.end_period > start) {
                     let missed_periods = partner.missed_periods.iter();
                     missed_periods.for_each(|periods| count_periods(periods.start.max(start)..periods.end.min(end)));
+                    let (end_period, overlaps) = (end.min(partner.end_period), partner.missed_periods.iter());
+                    let shared_count: Period =
+                        overlaps.map(|it| it.end.min(end).saturating_sub(it.start.max(start)).max(0)).sum();
+                    if start > state.first_applied_period && shared_count < end_period - start {
+                        // One interruption can take several answers.
+                        let continued = state.covered_misses.pop_back_if(|last| last.end_period == start);
+                        let period_count =
+                            (end_period - start - shared_count) as u64 + continued.map_or(0, |it| it.period_count);
+                        state.covered_misses.push_back(CoveredMisses { end_period, period_count, ended_at });
+                        state.covered_misses.drain(..state.covered_misses.len().saturating_sub(RANGE_COUNT_MAX));
+                    }
                     (open.periods.start, open.waiting_since) = (partner.end_period, monotonic);
                 } else if index < excess_count || self.connected_since.is_some_and(is_overdue) {
                     count_periods(start..end);
@@ -242,6 +287,28 @@ mod tests {
             .iter()
             .map(|misses| misses.1)
             .sum()
+    }
+
+    #[test]
+    fn repeated_misses_that_only_the_partner_covers_are_reported_for_30_s() {
+        const PERIOD: Time = 10_000_000;
+        let run_pair = |is_missed: [fn(Period) -> bool; 2]| {
+            let mut nodes = [PairMisses::new(PERIOD), PairMisses::new(PERIOD)];
+            for period in 1000..4000 {
+                for (node, is_missed) in nodes.iter_mut().zip(is_missed) {
+                    match is_missed(period) {
+                        true => node.note_misses(0, period..period + 1, period * PERIOD),
+                        false => node.note_application(0, period, period * PERIOD),
+                    }
+                }
+                let answer = nodes[1].list_misses(&nodes[0].list_open_periods(), period * PERIOD);
+                nodes[0].close_misses(&answer, true, period * PERIOD);
+            }
+            [4000, 7000].map(|period| nodes[0].compute_covered_miss_ppm(period * PERIOD))
+        };
+        assert_eq!(run_pair([|period| period % 500 >= 300, |_| false]), [333_333, 0]);
+        assert_eq!(run_pair([|period| period % 500 >= 300; 2]), [0, 0]);
+        assert_eq!(run_pair([|period| !(1500..3000).contains(&period), |_| false]), [0, 0]);
     }
 
     #[test]

@@ -94,7 +94,14 @@ impl LinkState {
         let complaint =
             complaints.into_iter().find_map(|(complaint, applies)| (is_heard && applies).then_some(complaint));
         let first_heard_age_ns = self.presence.find_start().map(|time| now - time);
-        LinkReport { is_heard, refusal: refusal.map(|(refusal, _)| refusal), complaint, first_heard_age_ns }
+        let interruption_count = self.presence.count_resumptions(now - LOSS_WINDOW_DURATION);
+        LinkReport {
+            is_heard,
+            refusal: refusal.map(|(refusal, _)| refusal),
+            complaint,
+            first_heard_age_ns,
+            interruption_count,
+        }
     }
 }
 

@@ -23,6 +23,10 @@ impl Presence {
         self.0.drain(..self.0.len().saturating_sub(INTERVAL_COUNT_MAX));
     }
 
+    pub fn count_resumptions(&self, since: Time) -> usize {
+        self.0.iter().skip(1).filter(|interval| interval.start >= since).count()
+    }
+
     pub fn find_start(&self) -> Option<Time> {
         self.0.front().map(|interval| interval.start)
     }

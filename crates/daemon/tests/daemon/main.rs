@@ -4,4 +4,5 @@
 mod fixture;
 mod large_report;
 mod preflight;
+mod safe_stop;
 mod status;

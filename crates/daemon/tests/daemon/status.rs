@@ -1,7 +1,7 @@
 //! Feeds the records of simulated nodes to their observers, and judges the reports.
 
 use crate::fixture::{create_blueprint, create_registry, initialize_directory};
-use quorumloop_alarm::{Alarm, AlarmKind};
+use quorumloop_alarm::{Alarm, AlarmDefinition, AlarmKind, Scope};
 use quorumloop_client::dispatch::{CommandInForce, CommandReport, LoopCommands};
 use quorumloop_client::report::{ColumnReport, LoopSample, NodeReport, SharedSettings};
 use quorumloop_client::status::{FleetStatus, State};
@@ -16,17 +16,19 @@ use quorumloop_testbed::simulator::Simulator;
 use quorumloop_wire::{NodeId, SecretKey};
 use std::sync::LazyLock;
 
-const ACTUATOR: usize = 1;
+pub const ACTUATOR: usize = 1;
 /// The node ids of `replica0` to `replica3`.
-const REPLICAS: [usize; 4] = [2, 3, 4, 5];
+pub const REPLICAS: [usize; 4] = [2, 3, 4, 5];
 
 #[derive(Clone)]
-struct Fleet {
-    configuration: Configuration,
-    reports: Vec<NodeReport>,
+pub struct Fleet {
+    pub configuration: Configuration,
+    pub reports: Vec<NodeReport>,
+    /// At the equipment, as the checker counts them.
+    pub missed_count: u64,
 }
 
-fn get_healthy_fleet() -> Fleet {
+pub fn get_healthy_fleet() -> Fleet {
     static FLEET: LazyLock<Fleet> = LazyLock::new(|| simulate_fleet(""));
     FLEET.clone()
 }
@@ -35,7 +37,7 @@ fn simulate_fleet(faults: &str) -> Fleet {
     simulate_scenario(&format!("duration_ms = 800\n{faults}"))
 }
 
-fn simulate_scenario(keys: &str) -> Fleet {
+pub fn simulate_scenario(keys: &str) -> Fleet {
     simulate_controller("droop", keys)
 }
 
@@ -60,11 +62,17 @@ fn simulate_controller(controller: &str, keys: &str) -> Fleet {
             clock = Clock { now: block.clock.now - block.shift, ..block.clock };
         }
     };
-    assert_eq!(simulator.run_and_check(None, observe_entry).unwrap().violation_count, 0);
-    let site_count = (observers.len() - REPLICAS.len()) / 2;
-    let configuration =
-        Configuration { cluster, ..initialize_directory(&create_blueprint(4, site_count, 4 / site_count)).1 };
-    Fleet { configuration, reports: observers.iter().map(|observer| observer.create_report(clock)).collect() }
+    let result = simulator.run_and_check(None, observe_entry).unwrap();
+    assert_eq!(result.violation_count, 0);
+    let has_pairs = cluster.shards[0].devices[0].second_actuator.is_some();
+    let site_count = if has_pairs { 1 } else { (observers.len() - REPLICAS.len()) / 2 };
+    let mut parameters = create_blueprint(4, site_count, 4 / site_count);
+    if has_pairs {
+        parameters.sites = vec![["s0.invalid+s1.invalid".into(), "t0.invalid+t1.invalid".into()]];
+    }
+    let configuration = Configuration { cluster, ..initialize_directory(&parameters).1 };
+    let reports = observers.iter().map(|observer| observer.create_report(clock)).collect();
+    Fleet { configuration, reports, missed_count: result.missed_count }
 }
 
 fn format_fault(kind: &str) -> String {
@@ -72,15 +80,15 @@ fn format_fault(kind: &str) -> String {
 }
 
 impl Fleet {
-    fn judge_fleet(&self) -> FleetStatus {
+    pub fn judge_fleet(&self) -> FleetStatus {
         FleetStatus::new(&self.configuration, &Vec::from_iter(self.reports.iter().cloned().map(Ok)))
     }
 
-    fn get_states(&self) -> [State; 4] {
+    pub fn get_states(&self) -> [State; 4] {
         REPLICAS.map(|node| self.judge_fleet().nodes[node].state)
     }
 
-    fn get_stop_permissions(&self) -> [bool; 4] {
+    pub fn get_stop_permissions(&self) -> [bool; 4] {
         REPLICAS.map(|node| self.judge_fleet().nodes[node].stop_hazard.is_none())
     }
 
@@ -181,6 +189,28 @@ fn the_alert_rules_use_only_exported_metrics() {
             && names.iter().all(|name| metrics.contains(&format!("# TYPE {} ", name.trim_end_matches("_bucket")))),
         "{names:?}"
     );
+}
+
+#[test]
+fn each_alarm_has_an_alert_rule() {
+    let rules = include_str!("../../../../packaging/prometheus/alerts.yml");
+    let is_excluded = |metric: &str, name: &str| {
+        let patterns = rules.split(&format!("{metric}{{alarm!~\"")).nth(1).unwrap().split('"').next().unwrap();
+        patterns.split('|').any(|it| it == name || it.strip_suffix(".*").is_some_and(|prefix| name.starts_with(prefix)))
+    };
+    for &kind in AlarmKind::ALL {
+        let AlarmDefinition { name, scope, .. } = kind.get_definition();
+        let metric = if scope == Scope::Loops { "quorumloop_alarmed_loops" } else { "quorumloop_node_alarm" };
+        let selector = match kind {
+            _ if !is_excluded(metric, name) => continue,
+            AlarmKind::CheckpointsUnsaved | AlarmKind::RecordingFailed => "quorumloop_disk_alarm > 0".into(),
+            AlarmKind::NetworkFailed => "quorumloop_network_failed > 0".into(),
+            AlarmKind::StaleInput => "quorumloop_stale_loops > 0".into(),
+            AlarmKind::ControllerFault | AlarmKind::ControllerWarning => "quorumloop_condition_loops > 0".into(),
+            _ => format!("{metric}{{alarm=\"{name}\""),
+        };
+        assert!(rules.contains(&selector), "no rule has {selector}");
+    }
 }
 
 #[test]

@@ -70,7 +70,10 @@ impl Site {
         let (history, store) = (self.open_history(node_id), &mut self.replicas[usize::from(node_id)].store);
         let (target, row_count) =
             (Target { history, store: store.into(), limits: self.limits, answer_peer }, Cell::new(0));
-        let note_window = |count, _| ControlFlow::Continue(row_count.set(row_count.get() + count));
+        let note_window = |count, _| {
+            row_count.set(row_count.get() + count);
+            ControlFlow::Continue(())
+        };
         repair.compare_history(&target, &create_group(node_id), &note_window).unwrap();
         row_count.get()
     }

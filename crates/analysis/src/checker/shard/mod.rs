@@ -327,6 +327,7 @@ impl ShardChecker {
                 }
                 self.note_drop(visit, peer, reason);
             }
+            (Record::Heard { .. }, SENSOR_ROLE) => {}
             (&Record::Heard { peer }, _) => self.note_heard_peer(visit, peer),
             (Record::SurplusVotes { .. }, _) => {}
             (Record::Repeated, _) => {
