@@ -6,6 +6,6 @@ An independent test of cd37a280 found it. The loop had `set reading_age_max_ms=5
 
 **Fix.** `restore` validates each program of the backup, and refuses. **An `apply` on stopped nodes still cannot:** the workstation has no state. It says so, and such a loop takes a `set`. Refusing every such change would end a documented procedure, and a replica that refused to start would stop the other loops.
 
-**Test.** `a_restore_refuses_a_period_at_which_the_values_of_a_set_are_invalid`.
+**Test.** `a_restore_refuses_a_period_at_which_the_values_of_a_set_are_invalid`. An expected failure beside it shows the stopped nodes.
 
 **Cost.** None.

@@ -241,3 +241,18 @@ fn the_alarm_for_stale_inputs_follows_the_age_limit_of_a_set() {
     site.run_command("set --all nominal_phase_voltage_v=default", 0);
     wait_until("the alarm ends", || !site.fetch_status_text().contains("no valid reading of"));
 }
+
+#[test]
+#[should_panic(expected = "the period is accepted although the loop's parameters refuse it")]
+fn known_issue_an_apply_on_stopped_nodes_refuses_a_period_at_which_the_values_of_a_set_are_invalid() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    site.run_command("set --all reading_age_max_ms=50", 0);
+    site.stop_all_nodes(Signal::TERM);
+    // The workstation has none of the replicas' files.
+    fs::remove_dir_all(site.get_path("data")).unwrap();
+    fs::copy(site.get_path("quorumloop.toml"), site.get_path("former.toml")).unwrap();
+    site.edit_configuration("period_us = 20000", "period_us = 40000");
+    let output = site.create_command("apply --from former.toml").output().unwrap();
+    assert!(!output.status.success(), "the period is accepted although the loop's parameters refuse it");
+}
