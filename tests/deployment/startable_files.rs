@@ -93,6 +93,14 @@ fn a_moved_data_directory_is_used_after_an_apply_and_a_second_one_is_refused() {
 }
 
 #[test]
+fn nodes_restart_into_another_path_of_the_same_data_directory() {
+    let site = Site::install_hosts(1);
+    site.edit_configuration("data_directory = \"data\"", "data_directory = './data'");
+    site.run_command("apply --allow-restart", 0);
+    site.wait_for_recovery();
+}
+
+#[test]
 fn apply_finishes_its_change_if_its_output_is_closed() {
     let site = Site::install_hosts(1);
     site.edit_configuration("loop_count = 1", "loop_count = 2");

@@ -123,7 +123,7 @@ fn check_single_directory(data_directory: &Path, stored_directory: &Path) -> Res
     let has_state =
         AppliedFile::get_path(stored_directory).exists() || CheckpointFile::get_path(stored_directory).exists();
     ensure!(
-        !has_state || is_same_directory(data_directory, stored_directory),
+        !has_state,
         "both {} and {} are data directories of this node. Set data_directory to the one in which it has run last, and rename \
          the other",
         data_directory.display(),
@@ -170,11 +170,12 @@ pub(super) fn select_node_table(path: &Path, name: &str, data_directory: Option<
                     stored.plan.generation
                 );
                 let stored_table = RootTable::parse_text(&stored.text)?;
-                if has_own_directory || stored_table.data_directory == table.data_directory {
+                let stored_directory = stored_table.get_data_directory(path).join(name);
+                if has_own_directory || is_same_directory(&data_directory, &stored_directory) {
                     return Ok((stored.text, stored_table));
                 }
                 // The node's state is where it has found this copy.
-                check_single_directory(&data_directory, &stored_table.get_data_directory(path).join(name))?;
+                check_single_directory(&data_directory, &stored_directory)?;
                 let text = replace_data_directory(&stored.text, table.data_directory.as_deref())?;
                 return RootTable::parse_text(&text).map(|table| (text, table));
             }
