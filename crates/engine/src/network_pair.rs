@@ -107,6 +107,13 @@ impl Sequence {
         }
     }
 
+    /// True if [`SLOT_COUNT`] later datagrams of this sequence have arrived.
+    #[inline]
+    fn has_overtaken(&self, number: u64) -> bool {
+        let last_number = self.first_number.load(Relaxed).wrapping_add(self.length.load(Relaxed));
+        (SLOT_COUNT as u64..=LAG_MAX).contains(&last_number.wrapping_sub(number))
+    }
+
     #[inline]
     fn excludes_number(&self, number: u64, now: Time) -> bool {
         !self.contains_number(number) && self.continued_at.load(Relaxed) > now - SILENCE_TIMEOUT
@@ -141,7 +148,9 @@ impl NetworkPair {
         let number = (nonce as u64).wrapping_add(((nonce >> 64) as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
         let slot = &self.slots[number as usize % SLOT_COUNT];
         self.sequences[network].note_number(number, now);
-        let is_new = |last: u64| last.wrapping_sub(number) > LAG_MAX;
+        // A repeated datagram of a former process can have taken the slot, which then no longer shows that `number` is old.
+        let is_new =
+            |last: u64| last.wrapping_sub(number) > LAG_MAX && !self.sequences[1 - network].has_overtaken(number);
         match slot.number.fetch_update(Relaxed, Relaxed, |last| is_new(last).then_some(number)) {
             Ok(_) => {
                 slot.read_at.store(now, Relaxed);
@@ -252,6 +261,13 @@ mod tests {
             let hidden_count_max = repeated_count as u64 + SILENCE_TIMEOUT as u64 / 2_000_000;
             assert!(counts[0][0] >= 1000 - hidden_count_max && counts[1][0] <= 2 && counts[1][1] == 0, "{counts:?}");
         }
+    }
+
+    #[test]
+    fn repeats_of_two_processes_that_displace_each_other_are_no_first_copies() {
+        let find_repeat = |step: u128| SEED + step / 2 % 100 + (((step + 1) % 2 * 7) << 64);
+        let counts = count_deliveries(|step| [(step >= 400).then(|| find_repeat(step)), Some(SEED + step)]);
+        assert!(counts[0][0] == 0 && counts[0][2] >= 300, "{counts:?}");
     }
 
     #[test]
