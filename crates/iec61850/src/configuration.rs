@@ -53,7 +53,7 @@ impl Point for InputPoint {
 
 pub enum Protocol {
     Goose(Arc<[GoosePoint]>),
-    SampledValues(Estimator),
+    SampledValues(Box<Estimator>),
 }
 
 /// One table `goose` or `sampled_values`.
@@ -215,7 +215,8 @@ impl Input {
             kind: PointKind::Measurement,
             unit: unit.into(),
         });
-        let protocol = Protocol::SampledValues(Estimator::new(rate, frequency_hz, table.nominal_phase_voltage_v));
+        let protocol =
+            Protocol::SampledValues(Estimator::new(rate, frequency_hz, table.nominal_phase_voltage_v).into());
         Self::new(protocol, &Vec::from_iter(points), (table.publishers, table.channels), site, configuration)
     }
 
@@ -227,7 +228,7 @@ impl Input {
         let publisher = self.publishers[loop_index].clone();
         match &self.protocol {
             Protocol::Goose(points) => Box::new(GooseSubscriber::new(publisher, points.clone())),
-            Protocol::SampledValues(estimator) => Box::new(SampleSubscriber::new(publisher, estimator.clone())),
+            Protocol::SampledValues(estimator) => Box::new(SampleSubscriber::new(publisher, (**estimator).clone())),
         }
     }
 }

@@ -9,8 +9,9 @@ use std::collections::VecDeque;
 const WINDOW_CYCLE_COUNT: f64 = 1.5;
 /// Of an estimate from the line through the window's ends. A pulse so passes up to 3 times this, or 1 degree.
 const RESIDUAL_MAX_HZ: f64 = 0.05;
-/// A response of 3.2 pu/Hz on a reactance of 0.2 pu feeds back 0.1 s times the power's rate. So the loop gain stays below 0.85.
-const TIME_CONSTANT_S: f64 = 0.12;
+/// A response of 3.2 pu/Hz on a reactance of 0.2 pu feeds back 0.1 s times the power's rate, and predictive tracking adds to that
+/// around 17 Hz. Two stages keep the loop stable up to 0.3 pu, where one of 0.12 s oscillates at 0.2 pu.
+const TIME_CONSTANTS_S: [f64; 2] = [0.08, 0.07];
 /// A larger deviation from the nominal frequency is not filtered. The fast trip limits lie there, and the steep responses do not.
 const FILTERED_DEVIATION_MAX_HZ: f64 = 1.0;
 /// It outlasts a fault and its clearing. Estimates that are unsteady for longer are taken as they are.
@@ -35,8 +36,8 @@ pub enum Estimate {
 struct Measurement {
     time_s: f64,
     frequency_hz: f64,
-    /// The filter's state.
-    deviation_hz: f64,
+    /// The output of each stage of the filter.
+    deviations_hz: [f64; 2],
 }
 
 #[derive(Clone)]
@@ -74,13 +75,16 @@ impl FrequencyTracker {
     fn take_estimate(&mut self, time_s: f64, estimate_hz: f64) {
         let offset_hz = estimate_hz - self.nominal_frequency_hz;
         let target_hz = offset_hz.clamp(-FILTERED_DEVIATION_MAX_HZ, FILTERED_DEVIATION_MAX_HZ);
-        let deviation_hz = self.measurement.map_or(target_hz, |last| {
-            // An estimate may touch a pulse, so it does not stand for the whole hold before it.
-            let duration_s = (time_s - last.time_s).min(1.0 / self.nominal_frequency_hz);
-            target_hz + (last.deviation_hz - target_hz) * (-duration_s / TIME_CONSTANT_S).exp()
-        });
-        let frequency_hz = if offset_hz == target_hz { self.nominal_frequency_hz + deviation_hz } else { estimate_hz };
-        self.measurement = Some(Measurement { time_s, frequency_hz, deviation_hz });
+        let mut deviations_hz = self.measurement.map_or([target_hz; 2], |last| last.deviations_hz);
+        // An estimate may touch a pulse, so it does not stand for the whole hold before it.
+        let duration_s = self.measurement.map_or(0.0, |last| time_s - last.time_s).min(1.0 / self.nominal_frequency_hz);
+        let mut filtered_hz = target_hz;
+        for (deviation_hz, time_constant_s) in deviations_hz.iter_mut().zip(TIME_CONSTANTS_S) {
+            filtered_hz += (*deviation_hz - filtered_hz) * (-duration_s / time_constant_s).exp();
+            *deviation_hz = filtered_hz;
+        }
+        let frequency_hz = if offset_hz == target_hz { self.nominal_frequency_hz + filtered_hz } else { estimate_hz };
+        self.measurement = Some(Measurement { time_s, frequency_hz, deviations_hz });
     }
 
     /// Returns the grid's frequency, if it has been measured recently. `time_s` must not decrease.

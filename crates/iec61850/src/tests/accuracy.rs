@@ -110,8 +110,8 @@ fn the_rms_bound_holds_with_all_harmonics_in_phase() {
 }
 
 #[test]
-fn a_ramp_of_the_frequency_lags_by_one_cycle_and_within_1_hz_of_nominal_by_120_ms_more() {
-    for (rate_hz_per_s, first_s, filter_lag_s) in [(0.5, 1.0, 0.12), (2.0, 0.55, 0.0), (-6.0, 0.2, 0.0)] {
+fn a_ramp_of_the_frequency_lags_by_one_cycle_and_within_1_hz_of_nominal_by_150_ms_more() {
+    for (rate_hz_per_s, first_s, filter_lag_s) in [(0.5, 1.0, 0.15), (2.0, 0.55, 0.0), (-6.0, 0.2, 0.0)] {
         let results = run_estimator(&mut Estimator::new(4000, 50.0, VOLTAGE_V), 6000, |time_s| {
             compute_balanced_sample(VOLTAGE_V, TAU * (50.0 - rate_hz_per_s / 2.0 * time_s) * time_s)
         });

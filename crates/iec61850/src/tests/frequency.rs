@@ -10,6 +10,8 @@ use std::f64::consts::TAU;
 const RATED_POWER_KW: f64 = 2500.0;
 const INVERTER_TIME_CONSTANT_S: f64 = 0.02;
 const REACTANCE_PU: f64 = 0.2;
+const TIMINGS: [(i64, bool); 8] =
+    [(2, false), (2, true), (5, false), (5, true), (10, false), (10, true), (20, false), (20, true)];
 
 fn get_rate(nominal_hz: f64) -> u16 {
     80 * nominal_hz as u16
@@ -69,8 +71,13 @@ fn no_frequency_is_held_for_over_5_s_of_a_collapse_or_across_a_long_gap() {
 }
 
 /// Commands 1,000 kW, and measures a voltage whose angle leads the grid's by the reactance times the power. From 0 s on,
-/// `compute_grid` gives the voltage in pu and the angle that is added to the nominal one. Returns each period's time, mode and power.
-fn run_closed_loop(name: &str, period_ms: i64, compute_grid: impl Fn(f64) -> (f64, f64)) -> Vec<(f64, Mode, f64)> {
+/// `compute_grid` gives the voltage in pu and the angle that is added to the nominal one. With `is_late`, setpoints apply
+/// one period after their step. Returns each period's time, mode and power.
+fn run_closed_loop(
+    name: &str,
+    (period_ms, is_late): (i64, bool),
+    compute_grid: impl Fn(f64) -> (f64, f64),
+) -> Vec<(f64, Mode, f64)> {
     let (mut registry, nominal_hz) = (Registry::default(), if name.ends_with("50hz") { 50.0 } else { 60.0 });
     quorumloop_inverter::register_controllers(&mut registry);
     let registration = registry.get(name).unwrap();
@@ -88,23 +95,25 @@ fn run_closed_loop(name: &str, period_ms: i64, compute_grid: impl Fn(f64) -> (f6
             let (voltage_pu, angle) = if sample_number < 0 { (1.0, 0.0) } else { compute_grid(sample_time_s) };
             power_kw += (target_kw - power_kw) / (rate * INVERTER_TIME_CONSTANT_S);
             let angle = angle + TAU * nominal_hz * sample_time_s + REACTANCE_PU * power_kw / RATED_POWER_KW;
-            let [voltages, currents] = compute_balanced_sample(VOLTAGE_V * voltage_pu, angle).map(Ok);
-            estimator.push_sample(Sample { voltages, currents });
+            let [voltages, _] = compute_balanced_sample(VOLTAGE_V * voltage_pu, angle);
+            let [currents, _] = compute_balanced_sample(1000.0 * power_kw / (3.0 * VOLTAGE_V), angle);
+            estimator.push_sample(Sample { voltages: Ok(voltages), currents: Ok(currents) });
             sample_number += 1;
             if sample_number % 4 == 0 {
                 quantities = estimator.compute_quantities();
             }
         }
-        // The setpoints of a step apply one period later.
-        target_kw = site.applied[setpoint::ACTIVE_POWER].into();
+        let previous_kw = site.applied[setpoint::ACTIVE_POWER];
         site.sample_plant();
         site.readings[channel::FREQUENCY] = quantities[FREQUENCY].unwrap_or(f64::NAN) as f32;
+        site.readings[channel::ACTIVE_POWER] = (quantities[8].unwrap() / 1000.0) as f32;
         let voltage_pu = (quantities[3].unwrap() / VOLTAGE_V) as f32;
         site.readings[channel::PHASE_VOLTAGES].iter_mut().for_each(|reading| *reading *= voltage_pu);
         site.readings[channel::GRID_VOLTAGE] = voltage_pu;
         let setpoints = site.execute_step().unwrap();
         site.apply_setpoints(setpoints);
         site.finish_period();
+        target_kw = if is_late { previous_kw } else { site.applied[setpoint::ACTIVE_POWER] }.into();
         results.push((time_s, Mode::from_value(site.applied[setpoint::MODE]), power_kw));
     }
     results.split_off((2000 / period_ms) as usize)
@@ -122,11 +131,9 @@ fn assert_power(results: &[(f64, Mode, f64)], first_s: f64, expected_kw: f64, to
 
 #[test]
 fn dynamic_containment_is_stable_and_complete_within_1_s_on_a_reactance_of_0_2_pu() {
-    for (name, period_ms) in
-        ["inverter-50hz", "droop-50hz"].into_iter().flat_map(|name| [2, 5, 20].map(|it| (name, it)))
-    {
+    for (name, timing) in ["inverter-50hz", "droop-50hz"].into_iter().flat_map(|name| TIMINGS.map(|it| (name, it))) {
         for (deviation_hz, response_kw) in [(-0.3, 916.7), (0.45, -2104.2)] {
-            let results = run_closed_loop(name, period_ms, |time_s| (1.0, TAU * deviation_hz * time_s));
+            let results = run_closed_loop(name, timing, |time_s| (1.0, TAU * deviation_hz * time_s));
             assert_power(&results, 1.0, 1000.0 + response_kw, 0.05 * response_kw.abs());
             assert_power(&results, 2.5, 1000.0 + response_kw, 2.0);
         }
@@ -135,12 +142,14 @@ fn dynamic_containment_is_stable_and_complete_within_1_s_on_a_reactance_of_0_2_p
 
 #[test]
 fn the_power_stays_through_a_phase_jump_and_returns_at_once_after_a_collapse() {
-    for (name, period_ms) in ["inverter-50hz", "droop"].into_iter().flat_map(|name| [2, 20].map(|it| (name, it))) {
+    for (name, timing) in
+        ["inverter-50hz", "droop"].into_iter().flat_map(|name| [(2, false), (20, true)].map(|it| (name, it)))
+    {
         for degrees in [1.0, -5.0, 20.0_f64] {
-            assert_power(&run_closed_loop(name, period_ms, |_| (1.0, degrees.to_radians())), 0.0, 1000.0, 10.0);
+            assert_power(&run_closed_loop(name, timing, |_| (1.0, degrees.to_radians())), 0.0, 1000.0, 10.0);
         }
         for duration_s in [0.25, 1.5] {
-            let results = run_closed_loop(name, period_ms, |time_s| {
+            let results = run_closed_loop(name, timing, |time_s| {
                 let jump = if time_s < duration_s + 1.0 / 60.0 { 0.0 } else { 20.0_f64.to_radians() };
                 (if time_s < duration_s { 0.05 } else { 1.0 }, jump)
             });
