@@ -2,6 +2,8 @@
 
 use super::create_breaker_site;
 use crate::{NODE_NAMES, Site, wait_until};
+use quorumloop_node::CheckpointFile;
+use quorumloop_wire::Certificate;
 use rustix::process::Signal;
 use std::fs;
 
@@ -81,6 +83,28 @@ fn a_trip_outlasts_the_loss_of_all_replicas_disks_and_a_restart_of_the_actuator_
     site.start_devices();
     site.start_replicas_without_trip();
     site.recover_by_trip_and_reset();
+}
+
+#[test]
+fn a_replica_keeps_a_backup_of_the_trip_that_three_old_disks_lack() {
+    let mut site = Site::start_breaker_at_power();
+    let files = site.read_checkpoint_files();
+    site.trip_loop();
+    let program = site.read_configuration().cluster.program.clone();
+    let is_tripped = |bytes: &[u8]| {
+        let file = CheckpointFile::decode(bytes, bytes[12..28].try_into().unwrap()).unwrap();
+        let state = Certificate::parse(&file.certificates[&0]).unwrap().state;
+        program.get_command_state(state).is_tripped
+    };
+    wait_until("replica3 has saved the trip", || is_tripped(&fs::read(&files[3].0).unwrap()));
+    site.roll_back_replicas(&files[..3]);
+    REPLICA_NAMES[..3].iter().for_each(|name| site.start_node(name));
+    site.wait_for_alarm("actuator0", ALARM, true);
+    site.start_node("replica3");
+    wait_until("replica3 has replaced its state", || !is_tripped(&fs::read(&files[3].0).unwrap()));
+    let paths = site.get_path("data/replica3").read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let mut backups = paths.filter(|path| path.extension().is_some_and(|extension| extension == "backup"));
+    assert!(backups.any(|path| is_tripped(&fs::read(path).unwrap())));
 }
 
 #[test]

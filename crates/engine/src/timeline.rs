@@ -164,5 +164,10 @@ pub fn find_clock_error_bound(host: &mut dyn Host, wall: Clock) -> Option<Time> 
 
 /// A device node gets only confirmed times, with 0 in the field `tentative`.
 fn convert_for_device(message: ClockMessage) -> Option<ClockMessage> {
-    (!message.is_tentative).then_some(ClockMessage { is_unverified: false, has_stored_timeline: false, ..message })
+    (!message.is_tentative).then_some(ClockMessage {
+        is_unverified: false,
+        has_stored_timeline: false,
+        has_moved_back: false,
+        ..message
+    })
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// What must succeed before the file is first written.
+/// What must succeed before the file is next written.
 pub(crate) enum Preparation {
     CreateDirectory,
     /// Keeps these contents under a name that tells them apart.
@@ -35,18 +35,23 @@ pub(crate) fn read_saved_generation(path: &Path) -> u32 {
 #[derive(Default)]
 pub struct CheckpointWriter {
     path: PathBuf,
-    preparation: Option<Preparation>,
+    preparations: Vec<Preparation>,
     new_generation: Option<u32>,
 }
 
 impl CheckpointWriter {
     pub(crate) fn new(path: PathBuf, preparation: Option<Preparation>, new_generation: Option<u32>) -> Self {
-        Self { path, preparation, new_generation }
+        Self { path, preparations: Vec::from_iter(preparation), new_generation }
     }
 
     /// The next file is the first of `generation`.
     pub(crate) fn start_generation(&mut self, generation: u32) {
         self.new_generation = Some(generation);
+    }
+
+    /// Keeps the checkpoint file `bytes` as a backup before the next write.
+    pub(crate) fn keep_backup(&mut self, bytes: Vec<u8>) {
+        self.preparations.push(Preparation::WriteBackup(bytes));
     }
 
     fn run_preparation(&self, preparation: &Preparation) -> io::Result<()> {
@@ -74,8 +79,10 @@ impl CheckpointWriter {
     }
 
     pub fn write_file(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.preparation.as_ref().map_or(Ok(()), |preparation| self.run_preparation(preparation))?;
-        self.preparation = None;
+        while let Some(preparation) = self.preparations.first() {
+            self.run_preparation(preparation)?;
+            self.preparations.remove(0);
+        }
         write_atomically(&self.path, bytes)?;
         if let Some(generation) = self.new_generation {
             write_atomically(&get_generation_path(&self.path), format_generation(generation).as_bytes())?;

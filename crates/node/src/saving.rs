@@ -2,7 +2,7 @@
 
 use crate::durable_files::create_write_timeout;
 use crate::{CheckpointFile, CheckpointStore, CurrentHost, SAVE_INTERVAL, SavedPeriods, read_system_clock};
-use quorumloop_engine::{CertificateOpener, Node, Predecessor, Shard};
+use quorumloop_engine::{CertificateOpener, Node, Predecessor, Shard, read_trip_history};
 use quorumloop_wire::{Certificate, Checkpoint, LoopId, Period, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -33,6 +33,8 @@ fn get_default_save_interval(file_size: usize) -> Duration {
 pub(crate) struct WriteRequest {
     pub periods: Option<SavedPeriods>,
     pub checkpoints: Option<Vec<u8>>,
+    /// A checkpoint file to keep as a backup, before `checkpoints` is written.
+    pub backup: Option<Vec<u8>>,
     /// Present if no earlier `checkpoints` were of this generation.
     pub new_generation: Option<u32>,
 }
@@ -57,6 +59,26 @@ impl DiskThread {
 
 fn find_checkpoint(file: &CheckpointFile, loop_id: LoopId) -> Option<Checkpoint> {
     Certificate::parse_checkpoint(file.find_certificate(loop_id)?).ok()
+}
+
+/// Returns `file` with the `former` certificates, if one of those has a command or a trip that its successor lacks.
+fn encode_lost_states(node: &Node, file: &CheckpointFile, former: BTreeMap<LoopId, Vec<u8>>) -> Option<Vec<u8>> {
+    let (cluster, program) = (&node.cluster, &node.cluster.program);
+    let find_commands = |loop_id, bytes: &[u8]| {
+        let state = Certificate::parse(bytes).ok().filter(|_| cluster.is_current_certificate(loop_id, bytes))?.state;
+        Some((program.get_command_state(state).change_period, read_trip_history(program.get_command_bytes(state))))
+    };
+    let is_lost = |(&loop_id, bytes): (&LoopId, &Vec<u8>)| {
+        let pair = find_commands(loop_id, bytes).zip(find_commands(loop_id, &file.certificates[&loop_id]));
+        pair.is_some_and(|((old_period, old_trips), (period, trips))| {
+            old_period > period || !trips.may_follow(old_trips)
+        })
+    };
+    former.iter().any(is_lost).then(|| {
+        let mut file = file.clone();
+        file.certificates.extend(former);
+        file.encode(&cluster.id)
+    })
 }
 
 fn read_period(node: &Node, shard: &Shard) -> Period {
@@ -203,8 +225,10 @@ pub(crate) fn save_certificates(
         timelines.update_timelines(node, read_system_clock().monotonic);
         let has_new_header = handover.apply_updates(node, store, &mut file) || new_generation.is_some();
         has_unsaved_changes |= collection.has_changes || has_new_header;
-        let is_urgent = has_alarm || is_last || collection.is_requested || has_new_header;
-        let mut request = WriteRequest { periods: None, checkpoints: None, new_generation: new_generation.take() };
+        let backup = encode_lost_states(node, &file, collection.former_epochs);
+        let is_urgent = has_alarm || backup.is_some() || is_last || collection.is_requested || has_new_header;
+        let mut request =
+            WriteRequest { periods: None, checkpoints: None, backup, new_generation: new_generation.take() };
         if has_alarm || (has_unsaved_changes && (is_urgent || collected_at >= due_at)) {
             let bytes = file.encode(&node.cluster.id);
             let interval = store.find_save_interval().unwrap_or(get_default_save_interval(bytes.len()));

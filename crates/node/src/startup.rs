@@ -121,7 +121,8 @@ impl OpenNode {
         self.has_idle_background.then(set_idle_policy).transpose()?;
         let (StoredState { file, needs_write, timelines, mut writer, .. }, mut period_writer) =
             (self.stored, self.period_writer);
-        let write_files = move |WriteRequest { periods, checkpoints, new_generation }| {
+        let write_files = move |WriteRequest { periods, checkpoints, backup, new_generation }| {
+            backup.into_iter().for_each(|bytes| writer.keep_backup(bytes));
             new_generation.into_iter().for_each(|generation| writer.start_generation(generation));
             prepare_write()?;
             let period_result = periods.map_or(Ok(()), |periods| period_writer.write_periods(&periods));

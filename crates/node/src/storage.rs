@@ -236,6 +236,7 @@ impl CheckpointStore {
     pub(crate) fn collect_certificates(&self, file: &mut CheckpointFile) -> Collection {
         let is_requested = self.signals.is_requested.swap(false, AcqRel);
         let mut has_changes = self.signals.has_changes.swap(false, Relaxed);
+        let mut former_epochs = BTreeMap::new();
         for (loop_id, buffer) in &self.buffers {
             yield_if_idle();
             let Some(mut buffer) = buffer.try_lock() else {
@@ -244,18 +245,26 @@ impl CheckpointStore {
                 continue;
             };
             if !buffer.is_empty() {
-                file.certificates.entry(*loop_id).or_default().clone_from(&buffer);
+                let certificate = file.certificates.entry(*loop_id).or_default();
+                let find_epoch =
+                    |bytes| Certificate::parse_checkpoint(bytes).ok().map(|checkpoint| checkpoint.id.epoch);
+                if find_epoch(certificate).is_some_and(|epoch| Some(epoch) != find_epoch(&buffer)) {
+                    former_epochs.insert(*loop_id, certificate.clone());
+                }
+                certificate.clone_from(&buffer);
                 buffer.clear();
                 has_changes = true;
             }
         }
-        Collection { has_changes, is_requested }
+        Collection { has_changes, is_requested, former_epochs }
     }
 }
 
 pub(crate) struct Collection {
     pub has_changes: bool,
     pub is_requested: bool,
+    /// The certificates that one of another epoch has replaced.
+    pub former_epochs: BTreeMap<LoopId, Vec<u8>>,
 }
 
 #[cfg(test)]

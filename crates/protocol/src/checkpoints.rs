@@ -3,11 +3,13 @@
 use crate::certified_state::CertifiedState;
 use crate::quorum::find_matching;
 use crate::vouchers::Vouchers;
-use crate::{Clock, EVIDENCE_PERIODS, OpenedCertificate, Rejection, Timing, allocate_bytes};
+use crate::{
+    ABANDONING_CHECKPOINT_COUNT, Clock, EVIDENCE_PERIODS, OpenedCertificate, Rejection, Timing, allocate_bytes,
+};
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
-    Checkpoint, CheckpointId, Digest, LoopId, PROOF_SIZE_MAX, Period, PrefetchRange, REPLICA_COUNT, ReplicaSet, Time,
-    WEAK_QUORUM_SIZE,
+    Checkpoint, CheckpointId, Digest, LoopId, PROOF_SIZE_MAX, Period, PrefetchRange, QUORUM_SIZE, REPLICA_COUNT,
+    ReplicaSet, Time, WEAK_QUORUM_SIZE,
 };
 
 /// Each replica's newest signature of one kind. The proofs lie apart, because most rules read none.
@@ -17,6 +19,16 @@ struct Signatures {
     /// Monotonic, or 0 without a signature.
     expiry_times: [Time; REPLICA_COUNT],
     proofs: [ArrayVec<u8, PROOF_SIZE_MAX>; REPLICA_COUNT],
+}
+
+/// The checkpoints that all peers have signed in an epoch before the certified one.
+#[derive(Clone, Copy, Default)]
+struct EarlierEpoch {
+    certified_id: CheckpointId,
+    checkpoint_count: usize,
+    /// The period of the last one that counts, and the monotonic time before which no other does.
+    last_period: Period,
+    counts_at: Time,
 }
 
 /// This replica's state at its last checkpoint slot.
@@ -46,6 +58,10 @@ pub struct Checkpoints {
     pub is_unsaved: bool,
     /// Two replicas signed a state that differs from the snapshot, or two snapshots in a row were disputed.
     pub has_diverged: bool,
+    /// The peers run an earlier epoch than that of the forgotten certificate.
+    pub is_abandoned: bool,
+    /// See [`Self::drop_abandoned_epoch`].
+    earlier_epoch: EarlierEpoch,
     /// [`Self::is_snapshot_disputed`] of the previous snapshot.
     was_disputed: bool,
     pub vouchers: Vouchers,
@@ -72,6 +88,8 @@ impl Checkpoints {
             certified_state: CertifiedState::new(initial_state),
             is_unsaved: false,
             has_diverged: false,
+            is_abandoned: false,
+            earlier_epoch: EarlierEpoch::default(),
             was_disputed: false,
             vouchers: Vouchers::new(timing.period_ns),
             restart_fence: Period::MAX,
@@ -276,7 +294,7 @@ impl Checkpoints {
         if checkpoint.is_reset() {
             self.certify_checkpoint(checkpoint)
         } else {
-            self.drop_abandoned_epoch(checkpoint);
+            self.drop_abandoned_epoch(checkpoint, clock);
             self.certify_snapshot()
         }
         Ok(())
@@ -284,13 +302,25 @@ impl Checkpoints {
 
     /// The signers of a `RESET` vote for no later period in an earlier epoch, unless a power loss has made them forget it.
     /// If 2 replicas have signed such a checkpoint, the certified epoch is abandoned, and must not outrank theirs.
-    fn drop_abandoned_epoch(&mut self, signed: Checkpoint) {
-        if signed.id.epoch < self.certified.id.epoch
-            && signed.period > self.certified.period
-            && self.signatures.checkpoints.iter().filter(|&&other| other == Some(signed)).count() >= WEAK_QUORUM_SIZE
-        {
+    /// If it is of a timeline that was ahead, no period is later, but all 3 peers go on signing checkpoints.
+    fn drop_abandoned_epoch(&mut self, signed: Checkpoint, clock: Clock) {
+        if signed.id.epoch >= self.certified.id.epoch {
+            return;
+        }
+        let signer_count = self.signatures.checkpoints.iter().filter(|&&other| other == Some(signed)).count();
+        let earlier = &mut self.earlier_epoch;
+        if earlier.certified_id != self.certified.id {
+            *earlier = EarlierEpoch { certified_id: self.certified.id, counts_at: Time::MIN, ..Default::default() };
+        }
+        if signer_count >= QUORUM_SIZE && signed.period > earlier.last_period && clock.monotonic >= earlier.counts_at {
+            earlier.checkpoint_count += 1;
+            earlier.last_period = signed.period;
+            earlier.counts_at = clock.monotonic + self.timing.get_tick(EVIDENCE_PERIODS);
+        }
+        self.is_abandoned |= earlier.checkpoint_count >= ABANDONING_CHECKPOINT_COUNT;
+        if self.is_abandoned || signed.period > self.certified.period && signer_count >= WEAK_QUORUM_SIZE {
             self.forget_certificate();
-            self.has_diverged = true;
+            (self.has_diverged, self.earlier_epoch) = (true, EarlierEpoch::default());
         }
     }
 

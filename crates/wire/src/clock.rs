@@ -23,11 +23,14 @@ pub struct ClockMessage {
     pub has_stored_timeline: bool,
     /// The tentative time rests neither on a stored timeline nor on a synchronized clock.
     pub is_blank: bool,
+    /// The confirmed time has gone back, so it may be behind the slots of the epoch in which the sender votes. Only replicas may get this.
+    pub has_moved_back: bool,
 }
 
 /// The flags of the field `tentative`, above the 2 bits of its state.
 const HAS_STORED_TIMELINE: u32 = 4;
 const IS_BLANK: u32 = 8;
+const HAS_MOVED_BACK: u32 = 16;
 
 impl ClockMessage {
     pub fn is_request(&self) -> bool {
@@ -37,7 +40,9 @@ impl ClockMessage {
     pub fn encode_in_buffer(&self, buffer: &mut DatagramBuffer) {
         let [time, token] = [self.time, self.token].map(|number| number.clamp(0, NUMBER_MAX));
         let state = if self.is_tentative { 1 + u32::from(self.is_resumed) } else { 3 * u32::from(self.is_unverified) };
-        let flags = (u32::from(self.has_stored_timeline) * HAS_STORED_TIMELINE) | (u32::from(self.is_blank) * IS_BLANK);
+        let flags = (u32::from(self.has_stored_timeline) * HAS_STORED_TIMELINE)
+            | (u32::from(self.is_blank) * IS_BLANK)
+            | (u32::from(self.has_moved_back) * HAS_MOVED_BACK);
         let status = i64::from(self.timeline_id) | i64::from(state | flags) << 32;
         buffer.push_datagram(Kind::Clock, [time, token, self.shift, status].map(i64::to_le_bytes).as_flattened());
     }
@@ -52,7 +57,7 @@ impl ClockMessage {
             ..Self::default()
         };
         let tentative = reader.read_u32()?;
-        let state = tentative & !(HAS_STORED_TIMELINE | IS_BLANK);
+        let state = tentative & !(HAS_STORED_TIMELINE | IS_BLANK | HAS_MOVED_BACK);
         if state > 3 {
             return Err(DecodeError::InvalidField { name: "tentative", value: tentative.into() });
         }
@@ -62,6 +67,7 @@ impl ClockMessage {
             is_unverified: state == 3,
             has_stored_timeline: tentative & HAS_STORED_TIMELINE != 0,
             is_blank: tentative & IS_BLANK != 0,
+            has_moved_back: tentative & HAS_MOVED_BACK != 0,
             ..message
         })
     }

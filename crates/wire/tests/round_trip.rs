@@ -160,7 +160,7 @@ fn a_malformed_status_is_unknown() {
 #[test]
 fn every_state_of_a_timeline_survives_a_clock_message() {
     let states = [(false, false, false), (true, false, false), (true, true, false), (false, false, true)];
-    for tentative in 0..16 {
+    for tentative in 0..32 {
         let (is_tentative, is_resumed, is_unverified) = states[usize::from(tentative % 4)];
         let message = quorumloop_wire::ClockMessage {
             is_tentative,
@@ -168,13 +168,14 @@ fn every_state_of_a_timeline_survives_a_clock_message() {
             is_unverified,
             has_stored_timeline: tentative & 4 != 0,
             is_blank: tentative & 8 != 0,
+            has_moved_back: tentative & 16 != 0,
             ..Default::default()
         };
         let mut buffer = quorumloop_wire::DatagramBuffer::new(1);
         message.encode_in_buffer(&mut buffer);
         let mut payload = buffer.get_payloads().next().unwrap().1.to_vec();
         assert_eq!((payload[28], quorumloop_wire::ClockMessage::parse(&payload).ok()), (tentative, Some(message)));
-        payload[28] = 16;
+        payload[28] = 32;
         assert!(quorumloop_wire::ClockMessage::parse(&payload).is_err());
     }
 }

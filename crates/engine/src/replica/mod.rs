@@ -120,7 +120,6 @@ pub fn create_replica_workers<'a>(
 
 fn create_state(node: &Node, shard: &Shard, initial_states: &[Vec<u8>], clock: Clock) -> ReplicaShard {
     let mut state = ReplicaShard::new(node, shard, initial_states, clock);
-    state.replica.set_saved_period(node.saved_timelines.get(&shard.id).map_or(0, |saved| saved.period));
     state.replica.accept_stored_state_size(node.handover.as_ref().map_or(0, |it| it.get_state_size_max(shard.id)));
     if node.runtimes.has_former_workers() && shard.replacement.is_none() {
         state.replica.mark_loops_as_added();

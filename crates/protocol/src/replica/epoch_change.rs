@@ -350,8 +350,10 @@ impl Replica {
             let offers = senders
                 .iter()
                 .filter_map(|peer| checkpoints.vouchers.find_offer(peer, EVIDENCE_PERIODS, self.clock.monotonic));
-            newest =
-                offers.fold(newest, |newest, offer| std::cmp::max_by_key(offer, newest, |checkpoint| checkpoint.id));
+            // Within one history, the periods have the order of the ids. The timeline moves past an offer that it does not take for abandoned.
+            let offers = offers.filter(|offer| offer.period <= self.period + 1);
+            let get_rank = |checkpoint: &Checkpoint| (checkpoint.period, checkpoint.id);
+            newest = offers.fold(newest, |newest, offer| std::cmp::max_by_key(offer, newest, get_rank));
             let is_offer_pending =
                 self.get_reports(index).get_reports(attempt.reporters).any(|report| report.certified > newest.id);
             if is_offer_pending && attempt.exclusion == Exclusion::Commit {

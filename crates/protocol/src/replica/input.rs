@@ -65,6 +65,9 @@ impl Replica {
         let first_index = (group.first_loop_id - self.first_loop_id) as usize;
         let loops = LoopSet::from_mask(first_index, group.mask);
         let slots = self.agreement.find_slots(loops, id);
+        if self.steady_peers.contains(sender) && matches!(message_type, MessageType::Prepare | MessageType::Observed) {
+            self.note_steady_votes(sender, self.agreement.select_open_loops(slots));
+        }
         let unknown_loops = loops - slots.to_loops();
         let early_loops = unknown_loops.select_members(|index| id > self.log.heads[index].get_open_slot_id());
         let leading_loops = early_loops.select_members(|index| !self.is_next_slot(index, id));

@@ -91,10 +91,12 @@ pub struct Replica {
     checkpoint_schedule: CheckpointSchedule,
     clock: Clock,
     period: Period,
-    /// See [`Self::set_saved_period`].
-    saved_period: Period,
     /// The fence of a start at the time at which the timeline was verified, or [`Period::MAX`] while it is not.
     epoch_fence: Period,
+    /// See [`Self::set_steady_peers`].
+    steady_peers: ReplicaSet,
+    /// By steady peer: the loops in whose open slot it has recently voted.
+    steady_votes: [LoopSet; REPLICA_COUNT],
     /// The highest period of any valid certificate.
     offered_period: Period,
     /// For how long the process has been stopped, which says nothing about its loops.
@@ -205,8 +207,9 @@ impl Replica {
             checkpoint_schedule: CheckpointSchedule::new(timing, checkpoint_phase),
             clock,
             period,
-            saved_period: 0,
             epoch_fence: 0,
+            steady_peers: ReplicaSet::EMPTY,
+            steady_votes: Default::default(),
             offered_period: 0,
             stopped_duration: 0,
             sending_at: clock.monotonic,

@@ -149,6 +149,13 @@ impl Replica {
 
     pub(super) fn apply_rejoin_rules(&mut self, effects: &mut impl Effects) {
         for index in std::mem::take(&mut self.rejoining_loops) {
+            let recovery = &mut self.recoveries[index];
+            if std::mem::take(&mut recovery.checkpoints.is_abandoned) {
+                // The loop continues as after the loss of the disk. Its periods must not keep the timeline ahead.
+                (recovery.fence, recovery.known_epoch) = (Fence::new(self.settings.timing, self.clock), None);
+                self.log.move_head(index, CheckpointId::default(), 0);
+                self.offered_period = 0;
+            }
             if self.recoveries[index].checkpoints.has_diverged {
                 self.restart_loop(index, RestartCause::StateDiverged, effects);
             }
@@ -192,6 +199,7 @@ impl Replica {
     /// Forgets the loop's votes and its log, and opens the slot after `position`.
     fn move_head(&mut self, index: usize, position: CheckpointId, period: Period) {
         self.log.move_head(index, position, period);
+        self.steady_votes.iter_mut().for_each(|loops| loops.set_member(index, false));
         self.agreement.clear_slots(LoopSet::from_iter([index]).to_slots());
         self.update_fence(index);
         let progress = &mut self.progress[index];
@@ -270,6 +278,27 @@ impl Replica {
         self.set_epoch_fence(self.epoch_fence.min(Fence::new(timing, clock).get_restart_fence(timing, clock)));
     }
 
+    /// Call while the clock is not known to have reached every slot, with the peers that are at its time and have not gone back to it.
+    pub fn set_steady_peers(&mut self, peers: ReplicaSet) {
+        if std::mem::replace(&mut self.steady_peers, peers) != peers {
+            self.steady_votes = Default::default();
+        }
+    }
+
+    /// Notes that the steady peer `sender` has voted in the open slots of `loops`. One of 2 such peers is correct, so the clock has
+    /// reached every slot of that epoch. A liar that claims a later time could otherwise keep this replica out of it.
+    #[cold]
+    pub(super) fn note_steady_votes(&mut self, sender: usize, loops: LoopSet) {
+        self.steady_votes[sender] |= loops;
+        for index in loops & self.get_fenced_loops() {
+            let voter_count = self.steady_votes.iter().filter(|voted_loops| voted_loops.contains(index)).count();
+            if voter_count >= WEAK_QUORUM_SIZE && self.get_epoch_fence(index) == Period::MAX {
+                self.recoveries[index].known_epoch = Some(self.log.heads[index].position.epoch);
+                self.renew_fences(LoopSet::from_iter([index]));
+            }
+        }
+    }
+
     fn set_epoch_fence(&mut self, epoch_fence: Period) {
         (self.epoch_fence, self.needs_agreement) = (epoch_fence, true);
         (0..self.progress.len()).for_each(|index| self.update_fence(index));
@@ -301,11 +330,6 @@ impl Replica {
         (0..self.progress.len()).for_each(|index| self.raise_voting_fence(index, Period::MAX));
     }
 
-    /// Call at the start with a period that an earlier process had certified, if the stored checkpoints may be older.
-    pub fn set_saved_period(&mut self, period: Period) {
-        self.saved_period = period;
-    }
-
     /// The highest period that this replica knows to be used. Its peers may have decided one that it has only committed.
     pub fn get_log_period(&self) -> Period {
         let get_used_period = |index: usize| {
@@ -313,11 +337,12 @@ impl Replica {
             let decided_period = self.log.heads[index].period.max(self.recoveries[index].checkpoints.certified.period);
             commit.map_or(decided_period, |value| value.period.max(decided_period))
         };
-        self.loops.into_iter().map(get_used_period).fold(self.saved_period, Period::max)
+        self.loops.into_iter().map(get_used_period).fold(0, Period::max)
     }
 
     pub fn get_used_periods(&self) -> crate::UsedPeriods {
-        let offered = self.get_voting_loops().is_empty().then_some(self.offered_period);
+        let is_stalled = self.get_voting_loops().into_iter().all(|index| self.is_stalled(index));
+        let offered = is_stalled.then_some(self.offered_period);
         crate::UsedPeriods { logged: self.get_log_period(), offered }
     }
 
@@ -340,6 +365,10 @@ impl Replica {
         let step = clock.get_offset() - self.clock.get_offset();
         if step < 0 {
             for index in self.loops & self.get_fenced_loops() {
+                if self.epoch_fence == Period::MAX && self.has_forgotten_votes(index) {
+                    // The steady peers have vouched only for the time before the step.
+                    self.recoveries[index].known_epoch = None;
+                }
                 self.recoveries[index].fence.exclude_backward_step(step, self.settings.timing, clock);
             }
             return;

@@ -51,6 +51,9 @@ impl Replica {
             head.position.slot == 0 || head.period < vouchers.get_last_reset_period()
         });
         self.incomplete_loops = LoopSet::EMPTY;
+        if period / EVIDENCE_PERIODS != last_period / EVIDENCE_PERIODS {
+            self.steady_votes = Default::default();
+        }
         self.backlog.enter_period(self.unexecuted_loops);
         self.select_starved_loop();
         self.executor.repeat_running_steps(self.backlog.blocked_loops, &[]);

@@ -16,11 +16,12 @@ pub struct Answer {
     pub is_verified: bool,
     pub has_stored_timeline: bool,
     pub is_blank: bool,
+    pub has_moved_back: bool,
     pub timeline_id: u32,
     pub shift: Time,
     /// The monotonic time of the request.
     sent_at: Time,
-    received_at: Time,
+    pub received_at: Time,
 }
 
 impl Answer {
@@ -111,9 +112,12 @@ impl ReplicaBounds {
 
     /// Returns the answers whose bounds are within Δ of `offset`.
     pub fn select_supporters(&self, offset: Time) -> impl Iterator<Item = &Answer> {
+        self.get_answers().filter(move |answer| self.is_supporter(answer, offset))
+    }
+
+    pub fn is_supporter(&self, answer: &Answer, offset: Time) -> bool {
         let tolerance = self.timing.delay_bound_ns;
-        self.get_answers()
-            .filter(move |answer| (answer.lowest - tolerance..=answer.highest + tolerance).contains(&offset))
+        (answer.lowest - tolerance..=answer.highest + tolerance).contains(&offset)
     }
 
     /// True if `offset` has reached the time of every replica, or that of a weak quorum whose times are verified.
@@ -209,6 +213,7 @@ impl ReplicaBounds {
             is_verified: !is_tentative && !is_unverified,
             has_stored_timeline: message.has_stored_timeline,
             is_blank: message.is_blank,
+            has_moved_back: message.has_moved_back,
             timeline_id,
             shift,
             sent_at,

@@ -2,7 +2,7 @@
 
 use super::Timeline;
 use crate::{Clock, Effects, LoopSet, Replica, TIMELINE_MOVE_MAX};
-use quorumloop_wire::{Period, Time};
+use quorumloop_wire::{Period, ReplicaSet, Time};
 
 /// Gives a replica its clock, and renews its fences for as long as that clock may be behind the earlier process's.
 #[derive(Clone)]
@@ -47,6 +47,13 @@ impl FenceGuard {
         }
         if timeline.is_verified() && (has_moved || !was_verified) {
             replica.lower_epoch_fence();
+        }
+        if !timeline.is_verified() || !was_verified {
+            replica.set_steady_peers(if timeline.is_verified() {
+                ReplicaSet::EMPTY
+            } else {
+                timeline.select_steady_peers()
+            });
         }
         if !self.guarded_loops.is_empty() {
             self.renew_fences(timeline, clock, has_moved, replica);

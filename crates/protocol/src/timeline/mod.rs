@@ -157,6 +157,7 @@ impl Timeline {
             is_unverified: !self.is_verified && !self.is_tentative,
             has_stored_timeline: self.start.has_stored_timeline,
             is_blank: self.is_blank(),
+            has_moved_back: self.has_moved_back(wall.monotonic),
         }
     }
 

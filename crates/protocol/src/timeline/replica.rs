@@ -3,15 +3,19 @@
 use super::bounds::Answer;
 use super::{SavedTimeline, Timeline, UsedPeriods};
 use crate::{
-    BOOT_DURATION_MAX, CHECKPOINT_AGE_MAX, CHECKPOINT_PERIODS, CLOCK_REQUEST_PERIODS, Clock, LATE_OUTAGE_DURATION_MAX,
-    START_TIME_MAX,
+    BOOT_DURATION_MAX, CHECKPOINT_AGE_MAX, CHECKPOINT_PERIODS, CLOCK_REQUEST_PERIODS, CONTRADICTED_OFFER_WAIT_PERIODS,
+    Clock, ISOLATION_REQUEST_COUNT, LATE_OUTAGE_DURATION_MAX, OFFER_WAIT_PERIODS, START_TIME_MAX,
 };
-use quorumloop_wire::{Period, Time};
+use quorumloop_wire::{Period, ReplicaSet, Time};
+
+/// Backward moves of up to one part in this many of the elapsed time only correct the drift of a clock.
+const DRIFT_DIVISOR: Time = 1024;
 
 impl Timeline {
     /// Call once on a new replica, with its default if the disk holds none.
     pub fn restore_saved_timeline(&mut self, saved: SavedTimeline, wall: Clock) {
         self.start.has_stored_timeline = saved != SavedTimeline::default();
+        self.replica.saved_period = saved.period;
         let wall_time = wall.now.saturating_add(saved.shift);
         self.offset = self.timing.limit_start_time(wall_time) - wall.monotonic;
         match saved.offset {
@@ -125,17 +129,60 @@ impl Timeline {
         })
     }
 
+    fn get_regression(&self, now: Time) -> Time {
+        let (regression, moved_at) = self.replica.regression;
+        (regression - (now - moved_at).max(0) / DRIFT_DIVISOR).max(0)
+    }
+
+    /// A fence allows for less than a period.
+    pub(super) fn has_moved_back(&self, now: Time) -> bool {
+        self.get_regression(now) > self.timing.period_ns / 2
+    }
+
+    /// Returns the *steady* peers: they have confirmed this replica's time, and have not gone back to it. A correct one has
+    /// reached every slot of the epoch in which it votes.
+    pub(super) fn select_steady_peers(&self) -> ReplicaSet {
+        let is_steady = |answer: &Answer| {
+            !answer.is_tentative && !answer.has_moved_back && self.bounds.is_supporter(answer, self.offset)
+        };
+        ReplicaSet::from_predicate(|peer| !self.is_tentative && self.bounds.find_answer(peer).is_some_and(is_steady))
+    }
+
+    /// Returns true while a certificate of `offered_period` must not yet move a new timeline from `offset`. It may be of an abandoned
+    /// timeline. Three replicas that have stored another then start an epoch without it, and one of them has every confirmed command.
+    fn check_offer_wait(&mut self, offered_period: Period, offset: Time, now: Time) -> bool {
+        if self.replica.saved_period == 0 || offered_period <= self.timing.get_period(now + offset) + 1 {
+            self.replica.offered_since = None;
+            return false;
+        }
+        let stored_count = self.bounds.select_supporters(offset).filter(|answer| answer.has_stored_timeline).count();
+        let is_contradicted = stored_count >= self.bounds.get_weak_quorum();
+        let period_count = if is_contradicted { CONTRADICTED_OFFER_WAIT_PERIODS } else { OFFER_WAIT_PERIODS };
+        now - *self.replica.offered_since.get_or_insert(now) < self.timing.get_tick(period_count)
+    }
+
     pub(super) fn update_replica(&mut self, wall: Clock, used: UsedPeriods) {
         let (timing, now) = (self.timing, wall.monotonic);
         self.start.has_stored_timeline |= !self.is_tentative && used.logged > 0;
         self.drop_blank_answers();
         self.join_stored_timeline(now);
-        let Some((peer_offset, is_estimate)) = self.find_peer_offset() else { return };
+        let Some((peer_offset, is_estimate)) = self.find_peer_offset() else {
+            self.replica.doubted_since = None;
+            return;
+        };
         let mut target = peer_offset;
         self.replica.is_new_timeline &= used.offered.is_some();
         // Two replicas without disks would otherwise wait for a third that cannot go back to their time.
         let is_new_timeline = self.replica.is_new_timeline || self.is_tentative && !self.is_established_offset(target);
-        let used_period = used.logged.max(used.offered.filter(|_| is_new_timeline).unwrap_or(0));
+        // A lone replica goes on saving its time, which no decision uses. Of any decision, a correct peer has saved the period too.
+        let established_count = self.bounds.select_supporters(target).filter(|answer| !answer.is_tentative).count();
+        if established_count == self.bounds.get_quorum() {
+            self.replica.saved_period = self.replica.saved_period.min(timing.get_period(now + target));
+        }
+        let logged_period = used.logged.max(self.replica.saved_period);
+        let offered_period = used.offered.filter(|_| is_new_timeline).unwrap_or(0);
+        let is_offer_waiting = self.check_offer_wait(offered_period, target, now);
+        let used_period = if is_offer_waiting { logged_period } else { logged_period.max(offered_period) };
         // A resumed replica may have missed a backward move, but wall clocks alone are no evidence of one.
         let shows_move =
             |answer: &Answer| !answer.is_from_wall_clock() && answer.lowest <= target + timing.delay_bound_ns;
@@ -153,7 +200,7 @@ impl Timeline {
             target = target.max(self.offset);
         }
         // Tentative peers may share a clock error, and the timeline can never return from it. Only a certificate proves their time.
-        let is_certified = timing.get_period(now + self.offset) + 1 < used.logged.max(used.offered.unwrap_or(0));
+        let is_certified = timing.get_period(now + self.offset) + 1 < logged_period.max(used.offered.unwrap_or(0));
         let is_near = |answer: &&Answer| answer.lowest.abs_diff(self.offset) <= self.get_boot_lead_max() as u64;
         let has_established_peer = self.bounds.get_answers().filter(is_near).any(|answer| !answer.is_tentative);
         // A resumed replica may have missed a move, so it prevails only over wall clocks.
@@ -163,9 +210,12 @@ impl Timeline {
         let needs_established_peers = (!self.is_tentative || is_resumed_time || has_established_peer)
             && !is_certified
             && target - self.offset > self.get_boot_lead_max();
+        // Its peers may be unable to go back, and it is of no use without them.
+        let is_recent = |answer: &Answer| now - answer.received_at <= timing.get_tick(2 * CLOCK_REQUEST_PERIODS);
+        let is_isolated = !self.bounds.get_answers().filter(is_near).any(is_recent);
         if target != self.offset
             && !is_behind_log(peer_offset)
-            && !self.bounds.check_move(self.offset, target, needs_established_peers, now)
+            && !self.bounds.check_move(self.offset, target, needs_established_peers && !is_isolated, now)
         {
             return;
         }
@@ -179,6 +229,7 @@ impl Timeline {
             && self.bounds.select_supporters(self.offset).next().is_none();
         let request_count = match (target > self.offset, self.is_tentative, self.is_established_offset(target)) {
             _ if single_peer_offset.is_some() => 2,
+            (true, _, false) if needs_established_peers && !is_behind_log(peer_offset) => ISOLATION_REQUEST_COUNT,
             // The answer of an established peer may still be on its way.
             (true, true, false)
                 if target - self.offset > self.get_boot_lead_max()
@@ -204,6 +255,9 @@ impl Timeline {
         }
         self.replica.has_followed_single_peer |= single_peer_offset.is_some();
         self.is_estimate = is_estimate || target != peer_offset;
+        if !self.is_tentative && target != self.offset {
+            self.replica.regression = ((self.get_regression(now) + self.offset - target).max(0), now);
+        }
         let is_still_verified = self.is_verified && target >= self.offset;
         self.set_offset(target, self.is_tentative && !has_quorum);
         self.is_verified = is_still_verified || !self.is_tentative && self.bounds.verify_offset(target);

@@ -18,12 +18,18 @@ pub struct SavedTimeline {
 pub struct UsedPeriods {
     /// In the replica's own logs and certificates.
     pub logged: Period,
-    /// In a valid certificate that a peer has offered; `None` while one of the replica's loops votes.
+    /// In a valid certificate that a peer has offered; `None` while one of the replica's loops votes and decides.
     pub offered: Option<Period>,
 }
 
 #[derive(Clone, Default)]
 pub struct ReplicaState {
+    /// [`SavedTimeline::period`]. It counts as used until all peers have established an earlier time.
+    pub saved_period: Period,
+    /// The sum of the confirmed time's backward moves that drift cannot explain, and the monotonic time of the last.
+    pub regression: (Time, Time),
+    /// The monotonic time since which a certificate has been offered that is ahead of a new timeline.
+    pub offered_since: Option<Time>,
     /// The earlier process may have used the times below this.
     pub unused_time: Time,
     /// The same according to the saved period. It is lower if the process has resumed its offset after a long stop.

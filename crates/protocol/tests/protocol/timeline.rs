@@ -685,7 +685,9 @@ fn a_tentative_replica_stays_fenced() {
 fn a_loop_that_has_not_voted_is_fenced_again_while_the_log_is_ahead() {
     for is_log_ahead in [false, true] {
         let (mut node, mut guard, timeline) = run_guarded_node(1);
-        node.replica.set_saved_period(if is_log_ahead { EPOCH + 100 } else { 0 });
+        if is_log_ahead {
+            node.receive_certificate(&[1, 2], &create_certificate(100));
+        }
         guard.set_clock(&timeline, create_clock(EPOCH + 6, 0), &mut node.replica, &mut node.recorder);
         node.loop_ids = 1..2;
         node.run_slots(1..=5);
@@ -827,6 +829,100 @@ fn a_replica_that_lost_its_disk_and_its_time_casts_no_second_vote() {
     assert!(!replica.votes_after_checkpoint(29));
     let period = replica.run_periods(1);
     assert!(replica.votes_after_checkpoint(period - EPOCH), "it must rejoin once all peers are on its timeline");
+}
+
+/// The liar has claimed a later time since the first start, so no replica is verified.
+#[test]
+fn a_restarted_replica_joins_the_epoch_of_two_steady_peers() {
+    for (voters, has_moved_back, expected) in [([1, 2], false, true), ([2, LIAR], false, false), ([1, 2], true, false)]
+    {
+        let (mut replica, third_timeline) = GuardedNode::start_behind(EPOCH + 30, 0);
+        let shard = &mut replica.shard;
+        (shard.lie, shard.timelines[2]) = (HOUR, third_timeline);
+        shard.restart_node(2, SavedTimeline::default());
+        replica.run_periods(20);
+        replica.shard.drifts[2] += Time::from(has_moved_back) * 10 * PERIOD;
+        let period = replica.run_periods(100);
+        assert!(replica.shard.get_errors()[..3].iter().all(|error| error.is_some_and(|error| error.abs() <= HOP)));
+        replica.node.receive_certificate(&[1, 2], &create_certificate(period - EPOCH - 1));
+        let first_slot = replica.run_periods(1) - EPOCH - 1;
+        for slot in first_slot..first_slot + 6 {
+            replica.node.receive_observation(&voters, slot, create_input(EPOCH + slot, b"true"));
+            replica.node.receive_decision(slot, EPOCH + slot);
+            replica.run_periods(1);
+        }
+        assert_eq!(replica.node.replica.is_voting(0), expected, "voters={voters:?}, has_moved_back={has_moved_back}");
+    }
+}
+
+#[test]
+fn a_replica_that_has_saved_a_later_time_alone_joins_only_all_three_peers() {
+    for is_peer_down in [false, true] {
+        let mut shard = Shard::start();
+        let saved = shard.save_timeline(0);
+        shard.wall_errors = [-HOUR; _];
+        (0..3).for_each(|replica| shard.restart_node(replica, saved));
+        shard.timelines[3] = None;
+        shard.run_periods(20);
+        shard.timelines[2].take_if(|_| is_peer_down);
+        let period = saved.period + TIMING.get_period(40 * SECOND);
+        shard.restart_node(3, SavedTimeline { period, ..saved });
+        shard.run_periods(20);
+        let errors = shard.get_errors();
+        assert_eq!(
+            errors[3].is_some_and(|error| (error - errors[0].unwrap()).abs() <= HOP),
+            !is_peer_down,
+            "{errors:?}"
+        );
+    }
+}
+
+/// Replica 3 is down, and the clock of replica 0 has stood still.
+#[test]
+fn a_replica_that_is_behind_follows_two_peers_that_cannot_go_back() {
+    for (restart_count, has_booted) in [(1, false), (1, true), (2, false), (2, true)] {
+        let mut shard = Shard::start();
+        let offsets = [1, 2].map(|replica| (!has_booted).then_some(shard.read_wall_clock(replica).get_offset()));
+        shard.now += 8 * SECOND;
+        let saved = shard.save_timeline(1);
+        (shard.timelines[3], shard.drifts[0]) = (None, -8 * SECOND);
+        (0..restart_count)
+            .for_each(|index| shard.restart_node(1 + index, SavedTimeline { offset: offsets[index], ..saved }));
+        // Of the 250 periods, this leaves 90 for the new epoch.
+        shard.run_periods(160);
+        let errors = shard.get_errors();
+        let is_common =
+            |error: &Option<Time>| error.zip(errors[0]).is_some_and(|(own, first)| (own - first).abs() <= HOP);
+        assert!(
+            errors[..3].iter().all(is_common),
+            "restart_count={restart_count}, has_booted={has_booted}: {errors:?}"
+        );
+    }
+}
+
+#[test]
+fn three_replicas_with_a_stored_timeline_get_time_for_an_epoch_before_an_offer_moves_them() {
+    let mut shard = restart_after_outage(0..3, 5 * SECOND, |shard| shard.timelines[3] = None);
+    shard.used_periods.fill(UsedPeriods { logged: 0, offered: Some(TIMING.get_period(START + HOUR)) });
+    shard.run_periods(130);
+    assert_eq!(shard.get_common_error(), 0);
+    shard.run_periods(60);
+    assert!(shard.get_errors()[..3].iter().all(|error| *error > Some(HOUR - 5 * SECOND)));
+}
+
+#[test]
+fn a_replica_gives_up_a_later_epoch_only_while_all_peers_keep_running_an_earlier_one() {
+    for (signers, interval, expected) in [(1..4, 32, true), (1..3, 32, false), (1..4, 1, false)] {
+        let mut node = Node::start_voting(0);
+        for index in 0..3 {
+            node.set_time(EPOCH + 1 + index * interval, 0);
+            let id = CheckpointId { epoch: 100, slot: index + 1 };
+            let checkpoint = Checkpoint { id, period: 200 + index * interval, ..create_checkpoint(1) };
+            signers.clone().for_each(|signer| node.replica.store_signature(signer, checkpoint, &PROOF).unwrap());
+            node.apply_rules();
+        }
+        assert_eq!(node.replica.get_log_period() == 0, expected, "signers={signers:?}, interval={interval}");
+    }
 }
 
 #[test]
