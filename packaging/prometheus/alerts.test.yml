@@ -291,4 +291,4 @@ tests:
       - { series: 'quorumloop_dropped_total{instance="b",reason="devices_differ"}', values: 1+1x4 }
     promql_expr_test:
       # All but QuorumloopDeadlineMarginLow. A rule that cannot be evaluated also fails the test.
-      - { eval_time: 60s, expr: 'count(ALERTS{instance!="a",alertstate="firing"})', exp_samples: [{ labels: "{}", value: 18 }] }
+      - { eval_time: 60s, expr: 'count(ALERTS{instance!="a",alertstate="firing"})', exp_samples: [{ labels: "{}", value: 19 }] }
