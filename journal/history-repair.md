@@ -25,3 +25,8 @@ later without a change of that metadata is not found.
   disk than its peers would copy each deleted file back.
 - **Deleting by hour alone** would let a clock that was once far ahead fill the retention with hours that never expire. So hours that are
   further from the present than the retention go first.
+
+## Cost
+
+One run of the test profile, with 200 inverters at a period of 50 ms on 4 shared cores: the two threads of the repair took 188 ms of CPU in 40 s on one
+replica, beside 2,073 ms of its worker. A replica with an empty disk had the 5.3 MB of its peers within 4 s of its start. A history of 30 days was not timed.

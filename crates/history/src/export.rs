@@ -8,7 +8,7 @@ use crate::series::{ABSENT_CELL, STAMP_WIDTH, Series, Stamp};
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use quorumloop_configuration::parallel::map_in_parallel;
-use quorumloop_wire::{LoopId, NodeId, Period, QUORUM_SIZE, Time, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{LoopId, NodeId, Period, QUORUM_SIZE, REPLICA_COUNT, Time, WEAK_QUORUM_SIZE};
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::ops::Range;
@@ -158,14 +158,14 @@ impl Fetcher<'_> {
             } else {
                 let merged = merge_series(columns.len(), &claims);
                 let lacks_rows = merged.unconfirmed_times.iter().any(|time| interval.contains(time));
-                self.summary.lock().has_uncertain_gaps |= lacks_rows && count < group.replicas.len();
+                self.summary.lock().has_uncertain_gaps |= lacks_rows && count < REPLICA_COUNT;
                 merged.series
             }
         };
         let next_slot = find_next_slot(responses.iter().map(|(response, _)| response));
         // A silent replica may have the second copy of the slots that only one names, so those must be seen once.
         let first_slot = responses.iter().map(|(response, _)| response.next_slot).min().unwrap_or(next_slot);
-        let needs_visit = count < group.replicas.len() && !self.summary.lock().has_uncertain_gaps;
+        let needs_visit = count < REPLICA_COUNT && !self.summary.lock().has_uncertain_gaps;
         let next_slot = if needs_visit { first_slot } else { next_slot };
         Ok(((0..request.loops.len()).map(merge_loop).collect(), next_slot))
     }

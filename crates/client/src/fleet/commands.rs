@@ -209,9 +209,12 @@ impl Display for FleetResults {
         let mut failures = Vec::from_iter(self.sites.iter().filter_map(|site| Some((site, site.cause.clone()?))));
         failures.sort_by_key(|(site, _)| site.outcome);
         if !failures.is_empty() {
-            let rows = failures
-                .into_iter()
-                .map(|(site, cause)| [site.name.clone(), format!("{:?}", site.outcome).to_lowercase(), cause]);
+            let format_row = |(site, cause): (&SiteResult, String)| {
+                let outcome = format!("{:?}", site.outcome).to_lowercase();
+                let cause = cause.strip_prefix(&format!("{outcome}: ")).unwrap_or(&cause).to_owned();
+                [site.name.clone(), outcome, cause]
+            };
+            let rows = failures.into_iter().map(format_row);
             write_table(formatter, ["SITE", "OUTCOME", "CAUSE"], rows)?;
             writeln!(formatter)?;
         }
@@ -244,6 +247,15 @@ impl Display for FleetResults {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_row_names_its_outcome_once_and_keeps_the_remedy_of_a_long_cause() {
+        let cause = Some(format!("refused: {}; run `apply`", "x".repeat(1000)));
+        let site = SiteResult { name: "a".into(), outcome: SiteOutcome::Refused, cause, loops: Vec::new() };
+        let text = FleetResults::new(vec![site]).to_string();
+        let row = text.lines().nth(1).unwrap();
+        assert!(row.starts_with("a     refused  xxx") && row.ends_with("; run `apply`") && row.len() < 500, "{row}");
+    }
 
     #[test]
     fn only_a_trip_is_repeated_after_it_was_sent_and_only_on_the_loops_that_have_not_saved_it() {

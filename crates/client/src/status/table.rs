@@ -23,8 +23,12 @@ pub fn write_table(
     rows: impl Iterator<Item: IntoIterator<Item = String>>,
 ) -> fmt::Result {
     let clean_cell = |cell: String| {
-        let mut characters = cell.chars().filter(|character| !character.is_control());
-        String::from_iter(characters.by_ref().take(CELL_LENGTH_MAX)) + characters.next().map_or("", |_| "...")
+        let mut characters = Vec::from_iter(cell.chars().filter(|character| !character.is_control()));
+        // A message ends with its remedy.
+        if characters.len() > CELL_LENGTH_MAX {
+            characters.splice(CELL_LENGTH_MAX / 2..characters.len() - CELL_LENGTH_MAX / 2, ['.'; 3]);
+        }
+        String::from_iter(characters)
     };
     let header = Vec::from_iter(header.into_iter().map(|name| clean_cell(name.into())));
     let rows = Vec::from_iter([header].into_iter().chain(rows.map(|row| row.into_iter().map(clean_cell).collect())));
