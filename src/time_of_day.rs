@@ -8,6 +8,7 @@ use quorumloop_engine::{Block, Record};
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::RecordingReader;
 use quorumloop_wire::{LoopId, Period, Time};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 use std::str::FromStr;
@@ -29,6 +30,38 @@ pub struct TimeOfDay {
 #[derive(Debug, thiserror::Error)]
 #[error("the recording does not cover {}; a time without an offset is in UTC", .0.text)]
 pub struct TimeNotRecorded(pub TimeOfDay);
+
+/// What the actuator nodes have recorded of one loop in the selected periods.
+#[derive(Default)]
+struct Outcomes {
+    /// Of the last outcome before them.
+    earlier_end: Option<Period>,
+    /// The selected periods that have an outcome or lie between two.
+    covered: Option<Range<Period>>,
+    applied: BTreeSet<Period>,
+}
+
+impl Outcomes {
+    fn note_periods(&mut self, periods: Range<Period>, is_applied: bool, selected: Range<Period>) {
+        if periods.end <= selected.start {
+            self.earlier_end = Some(periods.end);
+            return;
+        }
+        let start = self.earlier_end.map_or(periods.start, |end| end.min(periods.start)).max(selected.start);
+        let end = periods.end.min(selected.end);
+        if start < end {
+            let covered = self.covered.get_or_insert(start..end);
+            *covered = covered.start.min(start)..covered.end.max(end);
+        }
+        self.applied.extend(is_applied.then_some(periods.start));
+    }
+
+    /// A node that is down records no miss, and its partner may apply what it misses. So a miss is a period without an application.
+    fn find_period(&self) -> Option<Period> {
+        let covered = self.covered.clone()?;
+        Some(covered.clone().find(|period| !self.applied.contains(period)).unwrap_or(covered.start))
+    }
+}
 
 /// A time without a date needs a fixed offset, because the day is not known yet.
 fn parse_time(text: &str) -> Option<TimeOfDay> {
@@ -95,8 +128,8 @@ impl TimeOfDay {
         ensure!(setup.manifest.driver == Driver::Run, "a simulation has no time of day: replay takes --period");
         let (timing, shard_id) = (setup.scenario.timing, setup.get_shard(loop_id)?.id);
         let (mut reader, mut checked_periods, mut interval) = (RecordingReader::open(directory)?, 0..0, None);
-        let (mut first_period, mut first_miss, mut is_past) = (None, None, false);
-        while first_miss.is_none() && !is_past {
+        let (mut outcomes, mut first_decision, mut is_past) = (Outcomes::default(), None, false);
+        while !is_past {
             let has_chunk = reader.read_chunk(|entry| {
                 let block = match entry {
                     Entry::Block { shard, bytes, .. } if shard == shard_id => Block::parse(bytes)?,
@@ -107,13 +140,14 @@ impl TimeOfDay {
                     _ => return Ok(()),
                 };
                 for record in block.filter(|_| !checked_periods.is_empty()) {
-                    let (periods, is_miss) = match record? {
-                        Record::Applied { loop_id: id, period, .. } if id == loop_id => (period..period + 1, false),
+                    let record = record?;
+                    let periods = match record {
+                        Record::Applied { loop_id: id, period, .. } if id == loop_id => period..period + 1,
                         Record::Missed { loop_id: id, first_period, period_count, .. } if id == loop_id => {
-                            (first_period..first_period + period_count, true)
+                            first_period..first_period + period_count
                         }
                         Record::Decision(decision) if is_on_timeline && decision.loop_id == loop_id => {
-                            (decision.period..decision.period + 1, false)
+                            decision.period..decision.period + 1
                         }
                         _ => continue,
                     };
@@ -121,25 +155,48 @@ impl TimeOfDay {
                     let get_period = |time: Time| timing.get_period(time.saturating_add(shift));
                     let Range { start, end } =
                         *interval.get_or_insert_with(|| self.get_interval(block.clock.now - shift));
-                    let period = periods.start.max(get_period(start)).max(checked_periods.start);
+                    let selected = get_period(start).max(checked_periods.start)
+                        ..(get_period(end - 1) + 1).min(checked_periods.end);
                     // Decisions are merged ahead of the misses of earlier periods.
                     is_past |= periods.start > get_period(end - 1) + 4;
-                    if period < periods.end.min(checked_periods.end) && period <= get_period(end - 1) {
-                        first_period.get_or_insert(period);
-                        first_miss = first_miss.or(is_miss.then_some(period));
+                    match record {
+                        Record::Decision(_) => {
+                            first_decision =
+                                first_decision.or(selected.contains(&periods.start).then_some(periods.start))
+                        }
+                        _ => outcomes.note_periods(periods, matches!(record, Record::Applied { .. }), selected),
                     }
                 }
                 Ok(())
             })?;
             is_past |= !has_chunk;
         }
-        Ok(first_miss.or(first_period).ok_or(TimeNotRecorded(self.clone()))?)
+        Ok(outcomes.find_period().or(first_decision).ok_or(TimeNotRecorded(self.clone()))?)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_miss_is_a_period_that_no_node_has_applied_whether_or_not_one_has_recorded_that() {
+        let find_period = |applied: &[Range<Period>], missed: Option<Range<Period>>| {
+            let mut outcomes = Outcomes::default();
+            missed.into_iter().for_each(|periods| outcomes.note_periods(periods, false, 10..20));
+            applied
+                .iter()
+                .cloned()
+                .flatten()
+                .for_each(|period| outcomes.note_periods(period..period + 1, true, 10..20));
+            outcomes.find_period()
+        };
+        assert_eq!(find_period(&[0..14, 50..51], None), Some(14));
+        assert_eq!(find_period(&[0..5, 50..51], None), Some(10));
+        assert_eq!(find_period(&[0..17, 18..30], Some(12..18)), Some(17));
+        assert_eq!(find_period(&[12..14, 14..16], None), Some(12));
+        assert_eq!(find_period(&[0..3, 3..5], None), None);
+    }
 
     #[test]
     fn each_notation_names_its_interval() {
