@@ -121,7 +121,8 @@ fn an_export_is_the_same_after_a_lost_disk_a_damaged_one_and_a_restart_of_all_no
     fs::remove_dir_all(site.get_path("data/replica0/history")).unwrap();
     for entry in site.get_path("data/replica1/history").read_dir().unwrap() {
         let path = entry.unwrap().path();
-        fs::write(&path, &fs::read(&path).unwrap()[..300]).unwrap();
+        let bytes = fs::read(&path).unwrap();
+        fs::write(&path, &bytes[..bytes.len().min(300)]).unwrap();
     }
     assert!(site.export_lines(&arguments, 1).is_empty());
     NODE_NAMES.into_iter().for_each(|name| site.start_node(name));

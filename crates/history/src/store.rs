@@ -21,7 +21,7 @@ pub struct Limits {
     pub hour_count: usize,
     /// The free space of the file system.
     pub available_size: u64,
-    /// Old segments are deleted to keep this much free.
+    /// Old segments are deleted to keep this much free, but the history keeps half of the space above `required_reserve`.
     pub preferred_reserve: u64,
     /// Nothing is written that would leave less free. Half of it is what the checkpoints need.
     pub required_reserve: u64,
@@ -112,8 +112,11 @@ impl Store {
         let (kept_size, available_size) = (sum_sizes(&kept), limits.available_size.saturating_add(sum_sizes(&expired)));
         let compute_shortage = |reserve: u64| reserve.saturating_sub(available_size);
         let is_disk_full = compute_shortage(limits.required_reserve + size) > kept_size;
+        // On a disk with little room, neither the history nor the recording may take all of it.
+        let shared_size = available_size.saturating_add(kept_size).saturating_sub(limits.required_reserve);
+        let preferred_reserve = limits.preferred_reserve.min(limits.required_reserve + shared_size / 2);
         // A reserve that even an empty history would not leave is no reason to delete.
-        let reserves = [limits.preferred_reserve + size, limits.required_reserve + size, limits.required_reserve / 2];
+        let reserves = [preferred_reserve + size, limits.required_reserve + size, limits.required_reserve / 2];
         let reserve = reserves.into_iter().filter(|&reserve| compute_shortage(reserve) <= kept_size).max().unwrap_or(0);
         let compute_excess =
             |size: u64, reserve: u64| (kept_size + size).saturating_sub(limits.budget).max(compute_shortage(reserve));

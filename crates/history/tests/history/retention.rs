@@ -93,3 +93,16 @@ fn a_reserve_that_an_empty_history_would_not_leave_deletes_nothing() {
     site.run_replicas(0..1, 20..21).unwrap_err();
     assert_eq!(list_gaps(&site.export_rows(60, 0..20)), [""; 0]);
 }
+
+#[test]
+fn the_history_and_the_recording_share_a_disk_that_is_smaller_than_the_recordings_budget() {
+    let (mut site, disk_size) = (Site::new(1), 256 << 10);
+    let measure_size =
+        |site: &Site| Tier::ALL.map(|tier| site.replicas[0].store.measure_usage(tier).size).iter().sum::<u64>();
+    for hour in 0..40 {
+        let available_size = disk_size - measure_size(&site);
+        site.limits = Limits { available_size, preferred_reserve: 1 << 30, ..UNLIMITED };
+        site.run_replicas(0..1, hour * 3600..hour * 3600 + 1).unwrap();
+    }
+    assert!((112 << 10..=144 << 10).contains(&measure_size(&site)), "{}", measure_size(&site));
+}
