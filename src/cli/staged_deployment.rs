@@ -63,6 +63,11 @@ fn is_unreached(result: &SiteResult) -> bool {
         && result.loops.iter().all(|it| matches!(it.result.outcome, Outcome::Unreachable { .. }))
 }
 
+/// True if the site has switched nothing, so that its cause says more than a rollback.
+fn is_refused_by_all_loops(result: &SiteResult) -> bool {
+    result.outcome == SiteOutcome::Refused && !result.loops.iter().any(|it| it.result.outcome.is_confirmed())
+}
+
 impl StagedDeployment<'_> {
     fn switch_site(
         &self,
@@ -210,6 +215,9 @@ impl StagedDeployment<'_> {
                     (Some(cause), _) => (SiteOutcome::Unknown, format!("the rollback is not confirmed: {cause}")),
                     (None, 0) => {
                         programs.remove(&name);
+                        if self.results.get(&name).is_some_and(is_refused_by_all_loops) {
+                            continue;
+                        }
                         (SiteOutcome::Refused, "rolled back".into())
                     }
                     (None, count) => {

@@ -313,6 +313,17 @@ fn compile_versions(workstation: &Site, failure_condition: &str) {
 }
 
 #[test]
+fn a_site_whose_conversion_fails_is_reported_with_that_cause() {
+    let workstation = Site::create_empty();
+    workstation.compile_integrator("first", &[]);
+    workstation.compile_integrator("crashing", &["VERSION 2", "CONVERSION 2"]);
+    let mut fleet = Fleet::with_options(workstation, &["a"], " --controller-library libfirst.so");
+    fleet.sites[0].start_nodes();
+    let (causes, result) = fleet.run_with_fleet("deploy libcrashing.so", "cause");
+    assert!(causes[0].to_string().contains("the conversion of a state fails"), "{result}");
+}
+
+#[test]
 fn sites_that_answer_late_get_a_controller_in_stages() {
     let workstation = Site::create_empty();
     compile_versions(&workstation, "true");
