@@ -253,6 +253,26 @@ fn save_addresses_of_replica0(site: &mut Site) {
 
 #[test]
 #[ignore = "needs root, for network and mount namespaces"]
+fn a_node_starts_on_one_network_if_its_name_on_the_other_does_not_resolve() {
+    let mut site = create_named_site("one-name");
+    let (path, prefix) = (site.get_path("named.toml"), format!("{}.", site.subnet));
+    let add_second_address = |line: &str| match line.strip_prefix("address = \"host-") {
+        Some(rest) => format!("{line}\nsecond_address = \"second-{rest}\n"),
+        None => format!("{line}\n"),
+    };
+    fs::write(&path, String::from_iter(fs::read_to_string(&path).unwrap().lines().map(add_second_address))).unwrap();
+    write_host_addresses(&site, &prefix, [0; 6]);
+    site.start_named_node("replica0");
+    assert_eq!(site.processes.get_mut("replica0").unwrap().wait().unwrap().code(), Some(75));
+
+    write_host_addresses(&site, &prefix, [1, 2, 3, 4, 5, 6]);
+    NODE_NAMES.into_iter().for_each(|name| site.start_named_node(name));
+    wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
+    site.wait_for_log("replica0", "second-1:7400 did not resolve at the start");
+}
+
+#[test]
+#[ignore = "needs root, for network and mount namespaces"]
 fn a_dead_peer_loses_its_saved_address_to_a_live_one() {
     let mut site = create_named_site("reuse");
     let prefix = format!("{}.", site.subnet);

@@ -6,7 +6,7 @@ mod loop_locks;
 mod state;
 mod visit;
 
-use crate::constants::{SILENT_START_NS, WITNESS_PERIODS};
+use crate::constants::{WITNESS_PERIODS, get_silent_start_duration};
 use crate::device_kind::DeviceKind;
 use crate::fair_queue::list_links;
 use crate::lane::Lane;
@@ -58,7 +58,8 @@ pub fn create_actuator_workers(
             let device =
                 if shard.masked_loops.contains(&loop_id) { Box::new(NoDevice) } else { create_device(loop_id) };
             let held = HeldSetpoints::new(&cluster.program, cluster.ride_through);
-            let silent_until = if held.is_state_unknown() { clock.monotonic + SILENT_START_NS } else { Time::MIN };
+            let silent_duration = get_silent_start_duration(cluster.settings.timing);
+            let silent_until = if held.is_state_unknown() { clock.monotonic + silent_duration } else { Time::MIN };
             let saved_period = node.saved_timelines.get(&shard.id).map_or(0, |saved| saved.period);
             Loop {
                 actuator: Actuator::new(&cluster.settings, clock)
@@ -192,7 +193,7 @@ impl ActuatorService {
                 let mut state = lock_loop(loop_index);
                 replaced.iter().for_each(|replica| state.actuator.discard_votes(replica));
                 if new_masked_loops.contains(loop_index) {
-                    state.device = Box::new(NoDevice);
+                    state.release_device();
                     self.shared[lane_index].demand.mask_loop(loop_index);
                 }
             }

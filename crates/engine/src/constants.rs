@@ -1,7 +1,7 @@
 //! Every limit and interval of the engine, with its reason. Times are in nanoseconds. The limits from which ports
 //! follow are in `placement.rs`.
 
-use quorumloop_protocol::FRAME_PERIODS;
+use quorumloop_protocol::{FRAME_PERIODS, Timing};
 use quorumloop_wire::{Period, Time};
 
 // Workers
@@ -114,8 +114,11 @@ pub const REFUSAL_STARTUP_PERIODS: Period = 2 * FRAME_PERIODS;
 
 // Trips
 
-/// For how long a new actuator node that applies nothing leaves the equipment alone, before it holds the unknown-state setpoints.
-pub const SILENT_START_NS: i64 = 1_000_000_000;
+/// Returns for how long a new actuator node that applies nothing leaves the equipment alone, before it holds the unknown-state
+/// setpoints. Its process needs up to 1 s, and its first application several periods: the clock's answers, then a whole period of votes.
+pub fn get_silent_start_duration(timing: Timing) -> Time {
+    timing.get_tick(12).max(1_000_000_000)
+}
 // A sensor node forwards feedback of the last `FRAME_PERIODS`, and a frame with an unconfirmed time can be taken as that much newer.
 const _: () = assert!(quorumloop_controller::FEEDBACK_AGE_MAX >= 2 * FRAME_PERIODS);
 

@@ -6,7 +6,8 @@
 use crate::{Device, Node, Shard};
 use quorumloop_protocol::{Clock, LoopSet, Timing};
 use quorumloop_wire::{LoopId, NodeId, Period, SOURCE_COUNT_MAX, Sample, decode_floats};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 /// The second node is preferred after this many periods with frames of only that node, so that no period waits for the cutoff.
 const SILENT_PERIOD_COUNT: Period = 2;
@@ -48,6 +49,12 @@ struct PeriodFrames {
     readings: Vec<u8>,
 }
 
+struct ChannelLimit {
+    /// The configured one. That of the loop's state would differ between replicas while one lags.
+    plausible_range: RangeInclusive<f32>,
+    is_used: bool,
+}
+
 #[derive(educe::Educe)]
 #[educe(Clone)]
 pub struct FrameSelector {
@@ -56,30 +63,44 @@ pub struct FrameSelector {
     /// By source, within one loop's row. Empty if no source of the shard has two nodes.
     frame_ranges: Vec<Range<usize>>,
     row_size: usize,
+    /// For each reading of [`PeriodFrames::readings`].
+    limits: Arc<[ChannelLimit]>,
     /// By device, source and node.
     activities: Vec<[[Activity; 2]; SOURCE_COUNT_MAX]>,
     /// For the current period and the next, by their parity.
     periods: [PeriodFrames; 2],
 }
 
-fn count_invalid_readings(readings: &[u8]) -> usize {
-    decode_floats(readings).filter(|reading| !reading.is_finite()).count()
+/// Returns the number of invalid readings in channels that the controller uses, and in all.
+fn count_invalid_readings(readings: &[u8], limits: &[ChannelLimit]) -> (usize, usize) {
+    let pairs = decode_floats(readings).zip(limits);
+    let invalid = pairs.filter(|(reading, limit)| !reading.is_finite() || !limit.plausible_range.contains(reading));
+    invalid.fold((0, 0), |(used_count, count), (_, limit)| (used_count + usize::from(limit.is_used), count + 1))
 }
 
 impl FrameSelector {
     pub fn new(node: &Node, shard: &Shard) -> Self {
         let has_pair = shard.devices.iter().any(|device| !device.second_sources.is_empty());
         let (mut frame_ranges, mut row_size) = (Vec::new(), 0);
-        for source in node.cluster.program.get_description().sources.iter().filter(|_| has_pair) {
+        let program = &node.cluster.program;
+        let sources = program.get_description().sources.iter().filter(|_| has_pair);
+        for source in sources.clone() {
             frame_ranges.push(row_size..row_size + source.channel_indexes.len() * size_of::<f32>());
             row_size += source.channel_indexes.len() * size_of::<f32>();
         }
+        let list_limits = |loop_id| {
+            sources.clone().flat_map(|source| &source.channel_indexes).map(move |&index| ChannelLimit {
+                plausible_range: program.get_profile(loop_id).plausible_ranges[index].clone(),
+                is_used: program.is_channel_used(index),
+            })
+        };
         let readings = || quorumloop_protocol::allocate_bytes(row_size * shard.loops.len()).into();
         Self {
             timing: node.cluster.settings.timing,
             first_loop_id: shard.loops.start,
             frame_ranges,
             row_size,
+            limits: shard.loops.clone().flat_map(list_limits).collect(),
             activities: vec![Default::default(); if has_pair { shard.devices.len() } else { 0 }],
             periods: std::array::from_fn(|_| PeriodFrames { readings: readings(), ..PeriodFrames::default() }),
         }
@@ -148,15 +169,17 @@ impl FrameSelector {
             return None;
         }
         let held = &mut frames.readings[index * self.row_size..][range.clone()];
-        let invalid_count = count_invalid_readings(values);
-        if !is_held && (!is_preferred || invalid_count > 0) {
+        let limits = &self.limits[(index * self.row_size + range.start) / size_of::<f32>()..];
+        let invalid_counts = count_invalid_readings(values, limits);
+        if !is_held && (!is_preferred || invalid_counts > (0, 0)) {
             held.copy_from_slice(values);
             frames.held[source].add_member(index);
             frames.held_preferred[source].set_member(index, is_preferred);
             return None;
         }
         frames.selected[source].add_member(index);
-        let is_better = !is_held || (invalid_count, !is_preferred) < (count_invalid_readings(held), is_preferred);
+        let is_better =
+            !is_held || (invalid_counts, !is_preferred) < (count_invalid_readings(held, limits), is_preferred);
         Some(Sample { values: if is_better { values } else { held }, ..frame })
     }
 
@@ -185,22 +208,52 @@ impl FrameSelector {
 mod tests {
     use super::*;
 
+    const TIMING: Timing = Timing::new(2_000_000, 200_000);
+
+    /// For one loop with one source, whose channels are plausible from 0 to 1.
+    fn create_selector(used_flags: &[bool]) -> (FrameSelector, Device) {
+        let row_size = used_flags.len() * size_of::<f32>();
+        let selector = FrameSelector {
+            timing: TIMING,
+            first_loop_id: 0,
+            frame_ranges: Vec::from_iter(std::iter::once(0..row_size)),
+            row_size,
+            limits: used_flags.iter().map(|&is_used| ChannelLimit { plausible_range: 0.0..=1.0, is_used }).collect(),
+            activities: vec![Default::default()],
+            periods: std::array::from_fn(|_| PeriodFrames { readings: vec![0; row_size], ..PeriodFrames::default() }),
+        };
+        (selector, Device { second_sources: vec![Some(1)], ..Device::new(0..1, vec![0], 2) })
+    }
+
+    #[test]
+    fn an_implausible_reading_loses_like_one_that_is_not_finite_and_used_channels_count_first() {
+        let cases = [
+            ([[2.0, 0.0], [1.0, 0.0]], 1),
+            ([[2.0, 0.0], [1.0, f32::NAN]], 1),
+            ([[0.0, 2.0], [1.0, 0.0]], 1),
+            ([[0.0, f32::NAN], [-1.0, 0.0]], 0),
+            ([[2.0, 0.0], [f32::NAN, 0.0]], 0),
+        ];
+        for ((readings, expected_node), senders) in cases.into_iter().flat_map(|case| [(case, [0, 1]), (case, [1, 0])])
+        {
+            let (mut selector, device) = create_selector(&[true, false]);
+            let frames = readings.map(|values| values.map(f32::to_le_bytes).as_flattened().to_vec());
+            let clock = Clock { now: TIMING.get_tick(100), monotonic: 0 };
+            let selected = senders.map(|sender| {
+                let frame = Sample { loop_id: 0, period: 100, source: 0, values: &frames[usize::from(sender)] };
+                selector.select_frame((0, &device), sender, frame, clock).map(<[u8]>::to_vec)
+            });
+            assert_eq!(selected, [None, Some(frames[expected_node].clone())], "readings={readings:?}");
+        }
+    }
+
     #[test]
     fn the_second_node_is_preferred_while_only_it_asks_for_receipts() {
-        let timing = Timing::new(2_000_000, 200_000);
-        let device = Device { second_sources: vec![Some(1)], ..Device::new(0..1, vec![0], 2) };
         for senders in [[0, 1], [1, 0]] {
-            let mut selector = FrameSelector {
-                timing,
-                first_loop_id: 0,
-                frame_ranges: Vec::from_iter(std::iter::once(0..4)),
-                row_size: 4,
-                activities: vec![Default::default()],
-                periods: std::array::from_fn(|_| PeriodFrames { readings: vec![0; 4], ..PeriodFrames::default() }),
-            };
+            let (mut selector, device) = create_selector(&[true]);
             let cases: [(&[NodeId], u8); _] = [(&[1], 0), (&[0, 1], 1), (&[1], 0), (&[], 0), (&[], 1), (&[], 0)];
             for (period, (requesting_nodes, expected)) in (100..).zip(cases) {
-                let clock = Clock { now: timing.get_tick(period), monotonic: 0 };
+                let clock = Clock { now: TIMING.get_tick(period), monotonic: 0 };
                 let selected = senders.map(|sender| {
                     if requesting_nodes.contains(&sender) {
                         selector.note_receipt_request((0, &device), sender, 0, period);

@@ -4,11 +4,11 @@
 //! feedback without a trip only if both nodes report that.
 
 use crate::DropReason;
-use crate::constants::SILENT_START_NS;
+use crate::constants::get_silent_start_duration;
 use crate::feedback::FeedbackAge;
 use quorumloop_arbiter::Arbiter;
 use quorumloop_controller::Program;
-use quorumloop_protocol::{Clock, FRAME_PERIODS};
+use quorumloop_protocol::{Clock, FRAME_PERIODS, Timing};
 use quorumloop_wire::{Period, Sample, Time, decode_floats};
 
 const WATCHDOG_PERIODS: Period = FRAME_PERIODS + 1;
@@ -43,6 +43,7 @@ pub struct PairFeedback {
     reports: [NodeReport; 2],
     /// The last period in which a node has applied other setpoints than those of the unknown state.
     controlled_period: Period,
+    silent_start_duration: Time,
 }
 
 fn has_known_trip(program: &Program, values: &[f32]) -> bool {
@@ -51,7 +52,7 @@ fn has_known_trip(program: &Program, values: &[f32]) -> bool {
 }
 
 impl PairFeedback {
-    pub fn new(program: &Program, started_at: Time) -> Self {
+    pub fn new(program: &Program, timing: Timing, started_at: Time) -> Self {
         let create_report = |_| NodeReport {
             age: FeedbackAge::default(),
             received_at: started_at,
@@ -64,6 +65,7 @@ impl PairFeedback {
             known_period: None,
             reports: std::array::from_fn(create_report),
             controlled_period: 0,
+            silent_start_duration: get_silent_start_duration(timing),
         }
     }
 
@@ -140,7 +142,7 @@ impl PairFeedback {
             return trip.filter(|&values| values == outputs);
         }
         let is_awaited = |report: &NodeReport| {
-            !report.age.has_recent_report(period) && clock.monotonic < report.received_at + SILENT_START_NS
+            !report.age.has_recent_report(period) && clock.monotonic < report.received_at + self.silent_start_duration
         };
         (!self.reports.iter().any(is_awaited)).then(|| trip.unwrap_or(unknown))
     }

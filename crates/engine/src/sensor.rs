@@ -151,7 +151,7 @@ pub fn create_sensor_workers(
         let create_loop = |loop_id| Loop {
             device: if shard.masked_loops.contains(&loop_id) { Box::new(NoDevice) } else { create_device(loop_id) },
             feedback_age: FeedbackAge::default(),
-            pair: shard.devices[0].second_actuator.map(|_| PairFeedback::new(program, wall.monotonic).into()),
+            pair: shard.devices[0].second_actuator.map(|_| PairFeedback::new(program, timing, wall.monotonic).into()),
             has_readings: false,
         };
         let sampling_plan = SamplingPlan::new(&node, shard);

@@ -147,6 +147,11 @@ impl Actuator {
         self.applied_period
     }
 
+    /// Returns the first period that has been neither applied nor signalled.
+    pub fn get_open_period(&self) -> Period {
+        self.open_period
+    }
+
     /// Returns the history whose last trip every untripped quorum must have. The caller saves each change.
     #[inline]
     pub fn get_trips(&self) -> TripHistory {

@@ -3,7 +3,7 @@
 use super::address_file::AddressFile;
 use super::failure::{StartCancelled, TransientError};
 use crate::preflight::probe::get_probe_address;
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use quorumloop_configuration::lookup::{
     Lookup, expire_lookups, forget_address, get_address_class, poll_lookup, wait_for_lookups,
@@ -20,6 +20,11 @@ use std::time::Duration;
 const UNRESOLVED_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 1);
 /// How long a start waits for DNS before it uses the cached addresses. It counts towards the time to rejoin.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(10);
+
+/// Returns the reserved address that a node binds on a network where its own name does not resolve. It connects no peer there.
+fn get_absent_ip(node_id: NodeId) -> IpAddr {
+    Ipv4Addr::from_bits(0xF001_0000 + u32::from(node_id)).into()
+}
 
 /// What a node last did about one address.
 #[derive(Default)]
@@ -104,12 +109,18 @@ pub fn resolve_own_address(
 fn resolve_network(
     configuration: &Configuration,
     node: &NodeConfiguration,
-    network: usize,
+    (network, may_be_unresolved): (usize, bool),
     is_stopping: impl Fn() -> bool,
 ) -> Result<Vec<SocketAddr>> {
     let mut addresses = vec![UNRESOLVED_ADDRESS; configuration.get_node_id_end()];
     let Some(own) = Endpoint::find(node, network) else { return Ok(addresses) };
-    let local = resolve_own_address(own.address, node.second_address.is_some(), is_stopping)?;
+    let local = match resolve_own_address(own.address, node.second_address.is_some(), is_stopping) {
+        Err(error) if error.is::<TransientError>() && may_be_unresolved => {
+            addresses[usize::from(node.id)] = SocketAddr::new(get_absent_ip(node.id), own.address.port);
+            return Ok(addresses);
+        }
+        result => result?,
+    };
     addresses[usize::from(node.id)] = local;
     for peer in configuration.get_peers(node.id).filter_map(|peer| Endpoint::find(peer, network)) {
         let Some(ip) = poll_usable_address(peer.address, local).ip else { continue };
@@ -145,12 +156,16 @@ impl Peers {
             list_node_ids(configuration, node.id).flat_map(|id| configuration.get_node(id).list_addresses());
         link_addresses.chain(&node.metrics_address).for_each(|address| _ = poll_lookup(&address.host));
         wait_for_lookups(LOOKUP_TIMEOUT);
-        let networks = 0..node.list_addresses().count();
-        let addresses = networks.map(|network| resolve_network(configuration, node, network, &is_stopping));
+        let (mut addresses, network_count) = (Vec::<Vec<SocketAddr>>::new(), node.list_addresses().count());
+        for network in 0..network_count {
+            let may_be_unresolved =
+                network_count > 1 && addresses.iter().all(|it| it[usize::from(node.id)].ip() != get_absent_ip(node.id));
+            addresses.push(resolve_network(configuration, node, (network, may_be_unresolved), &is_stopping)?);
+        }
         let peers = Self {
             configuration: configuration.clone(),
             node_id: node.id,
-            addresses: Arc::new(addresses.collect::<Result<Vec<_>>>()?.into()),
+            addresses: Arc::new(addresses.into()),
             address_file,
             links: BTreeMap::new(),
         };
@@ -246,6 +261,12 @@ impl Peers {
     fn connect_peer(&self, peer: Endpoint, link: &mut LinkState, host: &SystemHost) -> Result<()> {
         let Some(own) = Endpoint::find(self.configuration.get_node(self.node_id), peer.network) else { return Ok(()) };
         let local = self.addresses.lock()[peer.network][usize::from(self.node_id)];
+        if local.ip() == get_absent_ip(self.node_id) {
+            let is_resolved = poll_lookup(&own.address.host).ip.is_some();
+            let advice = if is_resolved { "it does now, so restart the node" } else { "restart the node once it does" };
+            ensure!(peer.id != self.node_id, "{} did not resolve at the start; {advice}", own.address);
+            return Ok(());
+        }
         let replace_address =
             |address| std::mem::replace(&mut self.addresses.lock()[peer.network][usize::from(peer.id)], address);
         let remote = match poll_usable_address(peer.address, local) {

@@ -7,7 +7,7 @@ use quorumloop_wire::{Period, Time};
 /// It gets one call in every period of elapsed time, whatever the wall clocks do. The numbers of applied periods increase
 /// strictly. Those of misses can jump either way while the node learns the time from the replicas.
 ///
-/// If the controller has trips, a new process signals no miss until its first application, for at most 1 s: it does not know
+/// If the controller has trips, a new process signals no miss until its first application, for at most 1 s or 12 periods: it does not know
 /// what the equipment holds.
 ///
 /// If the site has two actuator nodes, send each miss with the period of this process's last application, so that the equipment

@@ -1,6 +1,6 @@
 //! The state of an actuator node's lane, by the lock that guards it.
 
-use super::device::ActuatorDevice;
+use super::device::{ActuatorDevice, NoDevice};
 use super::loop_locks::LoopLocks;
 use crate::timeline::LaneTimeline;
 use crate::unused_votes::UnusedVotes;
@@ -18,6 +18,15 @@ pub struct Loop {
     pub silent_until: Time,
     /// The period of the device's last application, or 0. `None` unless the site has two actuator nodes.
     pub paired_period: Option<Period>,
+}
+
+impl Loop {
+    /// Signals a miss, because the thread that gives a released device its final setpoints has no deadline, and drops the device.
+    pub fn release_device(&mut self) {
+        self.held.note_misses(1);
+        self.device.signal_miss(self.actuator.get_open_period(), self.held.get_values());
+        self.device = Box::new(NoDevice);
+    }
 }
 
 /// What a visit needs of the [`ActuatorShard`], so that a substitute can do without that.

@@ -19,10 +19,14 @@ fn create_cluster(loop_count: usize) -> Arc<Cluster> {
 }
 
 fn create_program_cluster(program: Program, loop_count: usize) -> Cluster {
+    create_timed_cluster(program, loop_count, TIMING)
+}
+
+fn create_timed_cluster(program: Program, loop_count: usize, timing: Timing) -> Cluster {
     let sources = vec![SENSORS; program.get_description().sources.len()];
     let shards = place_loops(loop_count, SHARD_SIZE_MAX, 1, &[0, 1, 2, 3], &sources, ACTUATOR);
     let keys = (0..=ACTUATOR).map(|node_id| SecretKey([node_id as u8; 32]).derive_public_key()).collect();
-    Cluster::new([1; 16], program, TIMING, ExecutionMode::Eager, 8, shards, keys).unwrap()
+    Cluster::new([1; 16], program, timing, ExecutionMode::Eager, 8, shards, keys).unwrap()
 }
 
 fn create_node(cluster: &Arc<Cluster>, node_id: NodeId) -> Node {
@@ -294,6 +298,36 @@ fn a_new_actuator_node_without_replicas_holds_the_unknown_state_setpoints_after_
     let period = FIRST_PERIOD - 8 + 1_000_000_000 / TIMING.period_ns;
     let expected_calls = [period - 1, period].map(|period| DeviceCall::Miss(period, UNKNOWN_STATE_SETPOINTS.into()));
     assert_eq!(list_device_calls(DeviceKind::Real, period + 1, |_| None), expected_calls);
+}
+
+#[test]
+fn a_new_actuator_node_with_a_long_period_leaves_its_device_alone_for_12_periods() {
+    let timing = Timing::new(200_000_000, 20_000_000);
+    let cluster = Arc::new(create_timed_cluster(create_cluster(1).program.clone(), 1, timing));
+    let (host, calls) = (&mut QueueHost::new(&cluster, ACTUATOR), Arc::new(Mutex::new(Vec::new())));
+    let (started_at, create_device) = (host.now, |_| Box::new(CallRecorder(calls.clone())) as _);
+    let worker =
+        &mut *create_actuator_workers(create_node(&cluster, ACTUATOR), host.read_clock(), create_device).remove(0);
+    let first_call_period = (0..20).find(|&period_count| {
+        host.poll_until_idle(worker, started_at + timing.get_tick(period_count));
+        !calls.lock().unwrap().is_empty()
+    });
+    assert!(matches!(first_call_period, Some(12 | 13)), "{first_call_period:?}");
+}
+
+#[test]
+fn the_worker_that_releases_the_device_of_a_removed_loop_signals_a_miss() {
+    let cluster = create_cluster(2);
+    let (host, calls) = (&mut QueueHost::new(&cluster, ACTUATOR), Arc::new(Mutex::new(Vec::new())));
+    let (node, create_device) = (create_node(&cluster, ACTUATOR), |_| Box::new(CallRecorder(calls.clone())) as _);
+    let _workers = create_actuator_workers(node.clone(), host.read_clock(), create_device);
+    let (program, mut shards, keys) = (cluster.program.clone(), cluster.shards.clone(), cluster.public_keys.clone());
+    shards[0].masked_loops = [1].into();
+    let masked = Cluster::new(cluster.id, program, TIMING, ExecutionMode::Eager, 8, shards, keys).unwrap();
+    let successor = node.create_successor(&masked, &SecretKey([ACTUATOR as u8; 32]), 2).unwrap();
+    let worker = &mut *create_actuator_workers(successor, host.read_clock(), create_device).remove(0);
+    host.poll_until_idle(worker, TIMING.get_tick(FIRST_PERIOD));
+    assert!(matches!(calls.lock().unwrap()[..], [DeviceCall::Miss(..)]));
 }
 
 #[test]
