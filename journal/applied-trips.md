@@ -38,3 +38,9 @@ but the test still failed by 18 us: the postponed second batch of the first vote
 
 The file is written when a worker requests it, and no longer only every 20 ms,
 because `trip` can be confirmed sooner than that.
+
+## Found by a later test
+
+- `restore` dropped the tags, so a node that missed its trip and the reset refused the restored state. It now keeps the backup's last tag.
+- Of two actuator nodes, the one that was down during a trip ran the old state. A starting node now asks its partner. A node that was only cut off, or whose partner
+  is down at its start, still runs it. An exchange while both run would end that only after some periods of power, and would let one node's outdated history stop a healthy pair.

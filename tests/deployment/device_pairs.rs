@@ -186,6 +186,20 @@ fn a_trip_that_only_a_dead_actuator_node_has_applied_outlasts_old_replica_disks(
 }
 
 #[test]
+fn an_actuator_node_that_was_down_during_a_trip_learns_it_from_its_partner() {
+    let mut site = Site::start_with_pairs();
+    let files = site.read_checkpoint_files();
+    site.stop_node("actuator1", Signal::TERM);
+    site.run_command("trip --all", 0);
+    wait_until("the trip", || site.read_equipment_setpoints().values().any(|setpoints| setpoints.starts_with("0 0 3")));
+    site.stop_replicas(Signal::KILL);
+    files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    site.start_real_node("actuator1");
+    site.start_replicas();
+    DEVICE_NAMES[..2].iter().for_each(|name| site.wait_for_alarm(name, "lacks an operator's trip", true));
+}
+
+#[test]
 fn the_sensor_nodes_follow_a_pair_that_accepts_repeated_period_numbers() {
     let mut site = Site::create_with_pairs();
     site.prepare_virtual_hosts();

@@ -120,3 +120,18 @@ fn a_site_returns_from_a_power_loss_after_a_reset_and_a_trip_that_its_actuator_n
     site.start_replicas();
     site.wait_for_applied_setpoints("400 0");
 }
+
+#[test]
+fn an_actuator_node_that_has_missed_a_restore_and_its_reset_applies_the_restored_state() {
+    let mut site = Site::start_breaker_at_power();
+    site.recover_by_trip_and_reset();
+    site.run_command("backup backup", 0);
+    site.stop_node("actuator0", Signal::TERM);
+    site.run_command("restore backup --allow-restart", 1);
+    site.stop_replicas(Signal::TERM);
+    site.start_replicas();
+    wait_until("the reset", || site.create_command("reset --all").output().unwrap().status.success());
+    site.run_command("dispatch --all power=300 mode=0", 0);
+    site.start_real_node("actuator0");
+    site.wait_for_applied_setpoints("300 0");
+}

@@ -46,7 +46,7 @@ impl Site {
         self.impose_reading(BATTERY_ALARMS, 0.0);
     }
 
-    fn read_checkpoint_files(&self) -> Vec<(PathBuf, Vec<u8>)> {
+    pub(crate) fn read_checkpoint_files(&self) -> Vec<(PathBuf, Vec<u8>)> {
         let paths = REPLICA_NAMES.iter().map(|name| self.get_path(&format!("data/{name}/checkpoints")));
         paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
     }

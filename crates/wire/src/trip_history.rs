@@ -33,7 +33,7 @@ impl TripHistory {
         self.0 & IS_TRIPPED != 0
     }
 
-    fn get_trip_count(self) -> u32 {
+    pub fn get_trip_count(self) -> u32 {
         self.0 as u32 & COUNT_MAX
     }
 

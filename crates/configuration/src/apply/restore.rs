@@ -153,11 +153,13 @@ pub fn insert_backup(
                     ProgramReference::default()
                 }
             };
-            let CommandState { trip_count, last_sequence, .. } = program.get_command_state(&state);
+            let CommandState { trip_count, trip_tags, last_sequence, .. } = program.get_command_state(&state);
             let commands = CommandState {
                 is_tripped: true,
                 has_had_command: true,
                 trip_count: trip_count.saturating_add(1),
+                // An actuator node that misses the restore's trip must find the last one that it has applied.
+                trip_tags: [(draw_nonzero_number()? as u16).max(1), trip_tags[0]],
                 last_sequence,
                 first_version: draw_nonzero_number()?,
                 program: reference,

@@ -318,6 +318,7 @@ impl Daemon {
         self.check_kind(NodeKind::Actuator)?;
         let (mut node, monotonic) = (self.get_engine_node().clone(), read_system_clock().monotonic);
         let file = AppliedPeriods::read_from_directory(&mut node, &self.data_directory, monotonic);
+        partner::adopt_partner_trips(self.configuration.clone(), &node).map_err(classify_system_error)?;
         self.applied_periods = Some((file, node.clone()));
         self.run_devices(Role::Actuator(Box::new(create_device), ActuatorDevices::new(node.cluster.clone())), &node)
     }
@@ -399,6 +400,7 @@ impl Daemon {
         if node.kind == NodeKind::Actuator {
             let configuration = self.reloader.current_configuration.clone();
             let read_configuration = move || configuration.lock().clone();
+            partner::add_trip_handler(&mut handlers, current_host.clone());
             partner::start_miss_exchange(&mut handlers, node.id, telemetry.observer.clone(), read_configuration)?;
         }
         host.get_store().set_save_interval(configuration.checkpoint_interval);

@@ -1,20 +1,25 @@
-//! Lets the two actuator nodes of a site tell each other their misses, so that each counts only those of the equipment.
+//! Lets the two actuator nodes of a site tell each other their misses, so that each counts only those of the equipment,
+//! and the trips that they have applied.
 
 use super::telemetry::SharedObserver;
 use crate::observer::{LoopMisses, list_absences};
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::management::{Handlers, Request, send_request, send_requests};
-use quorumloop_node::read_system_clock;
-use quorumloop_wire::{LoopId, NodeId, Period, ShardId, Time};
+use quorumloop_engine::Node;
+use quorumloop_node::{CurrentHost, read_system_clock};
+use quorumloop_wire::{LoopId, NodeId, Period, ShardId, Time, TripHistory};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::mpsc::channel;
 use std::time::Duration;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a start waits for the partner's trips. If the partner is down, the equipment has no setpoints meanwhile.
+const TRIP_REQUEST_TIMEOUT: Duration = Duration::from_millis(250);
 /// The replicas are asked once the partner has been silent for this long. That is before its silence counts as misses.
 const PRESENCE_DELAY: Time = 1_000_000_000;
 
@@ -35,6 +40,48 @@ impl Request for PresenceRequest {
     const NAME: &'static str = "presence";
     /// Relative to the time of the response.
     type Response = BTreeMap<ShardId, Vec<Range<Time>>>;
+}
+
+/// Asks an actuator node for the bits of each loop's [`TripHistory`].
+#[derive(Serialize, Deserialize)]
+struct TripRequest;
+
+impl Request for TripRequest {
+    const NAME: &'static str = "applied_trips";
+    type Response = BTreeMap<LoopId, u64>;
+}
+
+fn find_partner(configuration: &Configuration, node_id: NodeId) -> Option<NodeId> {
+    let site = configuration.sites.iter().find(|site| site.get_actuators().any(|id| id == node_id))?;
+    site.get_actuators().find(|&id| id != node_id)
+}
+
+pub fn add_trip_handler(handlers: &mut Handlers, current_host: CurrentHost) {
+    handlers.add_handler(move |TripRequest| {
+        let host = current_host.get_host();
+        Ok(host.get_node().list_applied_trips().map(|(id, trips)| (id, trips.get_history().to_bits())).collect())
+    });
+}
+
+/// Takes over the trips that the partner has applied while `node` was down. Call it before the workers are created.
+pub fn adopt_partner_trips(configuration: Arc<Configuration>, node: &Node) -> io::Result<()> {
+    let Some(partner) = find_partner(&configuration, node.get_id()) else { return Ok(()) };
+    // The request's own timeout does not cover the lookup of the partner's name.
+    let (sender, responses) = channel();
+    quorumloop_node::spawn_service_thread("trips", move || {
+        _ = sender.send(send_request(&configuration, configuration.get_node(partner), &TripRequest, REQUEST_TIMEOUT));
+    })?;
+    let Ok(Ok(histories)) = responses.recv_timeout(TRIP_REQUEST_TIMEOUT) else {
+        tracing::info!("the other actuator node does not answer, so this one knows only the trips that it has applied");
+        return Ok(());
+    };
+    for (loop_id, trips) in node.list_applied_trips() {
+        let history = histories.get(&loop_id).map(|&bits| TripHistory::from_bits(bits)).unwrap_or_default();
+        if history.get_trip_count() > trips.get_history().get_trip_count() {
+            trips.restore_history(history);
+        }
+    }
+    Ok(())
 }
 
 pub fn add_presence_handler(handlers: &mut Handlers, observer: SharedObserver) {
@@ -83,8 +130,7 @@ pub fn start_miss_exchange(
     let exchange_misses = move || loop {
         let request = MissRequest(observer.lock_observer().pair_misses.list_open_periods());
         let configuration = read_configuration();
-        let site = configuration.sites.iter().find(|site| site.get_actuators().any(|id| id == node_id));
-        let partner = site.and_then(|site| site.get_actuators().find(|&id| id != node_id));
+        let partner = find_partner(&configuration, node_id);
         let asked_at = read_system_clock().monotonic;
         let answer = partner.filter(|_| !request.0.is_empty()).map_or(Ok(BTreeMap::new()), |partner| {
             send_request(&configuration, configuration.get_node(partner), &request, REQUEST_TIMEOUT)
