@@ -44,3 +44,4 @@ because `trip` can be confirmed sooner than that.
 - `restore` dropped the tags, so a node that missed its trip and the reset refused the restored state. It now keeps the backup's last tag.
 - Of two actuator nodes, the one that was down during a trip ran the old state. A starting node now asks its partner. A node that was only cut off, or whose partner
   is down at its start, still runs it. An exchange while both run would end that only after some periods of power, and would let one node's outdated history stop a healthy pair.
+- The restore's tag is random. With a constant one, a node that has applied a second restore of one backup would accept the first one's state after its reset.
