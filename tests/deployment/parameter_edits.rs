@@ -63,6 +63,22 @@ fn a_newly_stated_default_replaces_a_set_once_even_if_its_apply_was_deferred() {
 }
 
 #[test]
+fn a_command_after_a_deferred_edit_is_not_undone_by_that_edit() {
+    let mut site = Site::start_integrators(4, "gain = 2");
+    site.edit_configuration("gain = 2", "gain = 3");
+    site.run_command("apply --defer", 0);
+    site.stop_sites();
+    site.start_nodes();
+    site.run_command("set --loop 0 gain=7", 0);
+    site.run_command("set --loop 1 gain=2", 0);
+    site.run_command("rollback --loop 2 --to-file", 0);
+    site.wait_for_gains(1.0, &[7.0, 2.0, 3.0, 2.0]);
+    site.run_command("apply", 0);
+    site.wait_for_program(3, 1.0, 3.0, -1.0);
+    site.wait_for_gains(1.0, &[7.0, 2.0, 3.0, 3.0]);
+}
+
+#[test]
 fn a_controller_with_another_default_keeps_a_set_and_a_stated_value() {
     let site = Site::start_integrators(3, "gain = 1");
     site.run_command("set --loop 0 gain=7", 0);

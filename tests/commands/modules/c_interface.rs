@@ -247,5 +247,11 @@ fn a_slow_initial_state_is_refused_for_a_switch() {
         let setup = LoopSetup { controller: Some(hash), ..Default::default() };
         let artifact = program.create_configured_artifact(0).create_successor(setup, Some(Retention::Commands));
         assert_eq!(program.add_program(&artifact).unwrap().check_conversion(&program, 0, None).is_ok(), is_accepted);
+
+        // As the configured controller, it is always the target of a rollback.
+        let configured = load_source(&source).program;
+        let rollback =
+            configured.add_program(&artifact.create_successor(LoopSetup::default(), Some(Retention::Commands)));
+        assert_eq!(rollback.unwrap().check_conversion(&program, 0, None), Ok(()));
     }
 }

@@ -47,6 +47,8 @@ pub(super) struct ChangeContext<'a> {
     pub defaults: &'a ParameterValues,
     /// Those that the file which the loop has followed states, if that is known.
     pub stated_defaults: Option<&'a ParameterValues>,
+    /// The values of the file that the replicas run, if that is known. After a deferred change, the loop has not followed it yet.
+    pub running: Option<&'a ParameterValues>,
     /// Of a deployed file.
     pub file_hash: Option<ArtifactHash>,
     /// See [`LastChange::issued_at`](quorumloop_controller::LastChange::issued_at).
@@ -91,7 +93,7 @@ impl ProgramChange {
         present: &ProgramArtifact,
         context: ChangeContext,
     ) -> Result<Option<ProgramArtifact>> {
-        let ChangeContext { loop_id, stated, defaults, stated_defaults, file_hash, issued_at } = context;
+        let ChangeContext { loop_id, stated, defaults, stated_defaults, running, file_hash, issued_at } = context;
         let stored = present;
         let present = &stated_defaults.map_or_else(|| stored.clone(), |values| stored.with_stated_defaults(values));
         let edit_setup = |controller, edits: &ParameterEdits| LoopSetup {
@@ -106,7 +108,9 @@ impl ProgramChange {
             Self::Rollback { is_to_file, retention } => {
                 let last_change = present.find_last_change();
                 let setup = match is_to_file {
-                    true => LoopSetup { controller: None, parameters: present.file_parameters.clone() },
+                    true => {
+                        LoopSetup { controller: None, parameters: running.unwrap_or(&present.file_parameters).clone() }
+                    }
                     false => last_change.clone().context("the loop has had no change to roll back")?.former_setup,
                 };
                 // The operator has declared that both controllers mean the same by the state.
@@ -122,7 +126,28 @@ impl ProgramChange {
             Self::FollowFile(_) => return Ok(stored.follow_file((stated, defaults), stated_defaults, issued_at)),
         };
         artifact.retention = artifact.retention.filter(|_| artifact.changes_controller());
-        Ok((artifact.setup != present.setup).then(|| artifact.record_change(present, issued_at)))
+        if let Some(running) = running {
+            artifact.file_parameters = self.skip_earlier_edits(&present.file_parameters, running);
+        }
+        if artifact.setup != present.setup {
+            return Ok(Some(artifact.record_change(present, issued_at)));
+        }
+        let has_skipped_edit = artifact.file_parameters != present.file_parameters;
+        Ok(has_skipped_edit.then(|| ProgramArtifact { history: present.history.clone(), ..artifact }))
+    }
+
+    /// Returns `followed` with the values of `running` for the parameters that this change decides. That file's edits of those are
+    /// earlier than this change, so neither `apply` nor `restore` may set them afterwards.
+    fn skip_earlier_edits(&self, followed: &ParameterValues, running: &ParameterValues) -> ParameterValues {
+        let mut edits = list_edits(followed, running);
+        match self {
+            Self::Set(parameters) | Self::Deploy { parameters, .. } => {
+                edits.retain(|name, _| parameters.contains_key(name))
+            }
+            Self::Rollback { is_to_file: true, .. } => {}
+            _ => edits.clear(),
+        }
+        edit_parameters(followed, &edits)
     }
 }
 
@@ -152,7 +177,8 @@ mod tests {
         let stated_defaults = quorumloop_controller::partition_by_defaults(stated, defaults).1;
         let stated_defaults = (*change != FOLLOW_FILE).then_some(&stated_defaults);
         let file_hash = Some(ArtifactHash([7; 32]));
-        let context = ChangeContext { loop_id: 0, stated, defaults, stated_defaults, file_hash, issued_at: 1 };
+        let context =
+            ChangeContext { loop_id: 0, stated, defaults, stated_defaults, running: None, file_hash, issued_at: 1 };
         let artifact = change.create_artifact(present, context)?;
         Ok(artifact.inspect(|it| assert_eq!(ProgramArtifact::decode(&it.encode()).as_ref(), Some(it))))
     }

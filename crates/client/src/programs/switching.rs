@@ -201,18 +201,18 @@ impl<'a> SwitchPlan<'a> {
                     let list_names = || list_parameter_names(configuration, replicas, present);
                     parameter_names.entry(present.setup.controller).or_insert_with(list_names).clone()
                 })?;
-                let followed_file = match present.has_stated_defaults() {
-                    true => &None,
-                    false => followed_files
-                        .entry(replicas)
-                        .or_insert_with(|| find_followed_file(configuration, replicas, change)),
-                };
+                let followed_file = followed_files
+                    .entry(replicas)
+                    .or_insert_with(|| find_followed_file(configuration, replicas, change));
+                let running_file = followed_file.as_ref().filter(|_| !is_following);
+                let running = running_file.map(|file| file.by_loop.get(&loop_id).cloned().unwrap_or_default());
+                let running = running.as_ref();
                 let stated_defaults = followed_file.as_ref().map(|file| file.list_stated_defaults(loop_id));
                 let (stated, stated_defaults) =
                     (&stated_values.get(&loop_id).cloned().unwrap_or_default(), stated_defaults.as_ref());
                 change.create_artifact(
                     present,
-                    ChangeContext { loop_id, stated, defaults, stated_defaults, file_hash, issued_at },
+                    ChangeContext { loop_id, stated, defaults, stated_defaults, running, file_hash, issued_at },
                 )
             };
             let plan = match present.and_then(create_artifact) {

@@ -8,7 +8,7 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::isolation::{
     ControllerRunner, Function, INITIALIZATION_TIMEOUT, Isolation, is_host_failure, read_monotonic_time,
 };
-use crate::panics::{silence_panics, wrap_panic_hook};
+use crate::panics::{catch_panic, silence_panics, wrap_panic_hook};
 use crate::profile_limits::{ANSWER_SIZE, Limits};
 use crate::{
     COMMAND_SOURCE, LoopProfile, ParameterError, ParameterSet, Program, Step, StepContext, StepError, StoredState,
@@ -171,8 +171,12 @@ impl Program {
         Ok(limits.map_err(ParameterError).and_then(|limits| self.law.build_profile(parameter_set, limits)))
     }
 
-    /// Writes the controller's own initial state for `loop_id` to `state`, within the limits of a conversion.
+    /// Writes the controller's own initial state for `loop_id` to `state`. A deployed controller has the limits of a conversion.
     pub(super) fn call_initialize_state(&self, timeout: i64, loop_id: u32, state: &mut [u8]) -> Result<(), StepError> {
+        if self.find_controller_hash().is_none() {
+            // This same call has returned at the node's start, and a rollback to the configured controller must always work.
+            return silence_panics(|| catch_panic(|| self.law.controller.write_initial_state(loop_id, state)));
+        }
         let context = StepContext { loop_id, period_ns: self.get_period_ns(), ..Default::default() };
         let mut steps = [Step::new(context, Default::default(), state, &mut [])];
         self.finish_call(Function::InitializeState, timeout, &mut steps);
