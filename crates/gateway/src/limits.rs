@@ -11,6 +11,8 @@ use std::time::Duration;
 
 /// The controller's parameter for the longest interruption after which it returns to its previous power without a ramp.
 const RESUME_TIMEOUT_PARAMETER: &str = "resume_timeout_s";
+/// Of the controller's parameters for the frequencies beyond which it trips. Their unit is Hz.
+const FREQUENCY_TRIP_PREFIXES: [&str; 2] = ["overfrequency_", "underfrequency_"];
 
 /// Those of one loop.
 pub struct ChannelLimits {
@@ -22,6 +24,8 @@ pub struct ChannelLimits {
     used_flags: Vec<bool>,
     /// After this time without feedback, the controller ramps up from 0.
     pub feedback_timeout: Duration,
+    /// The frequencies beyond which the controller trips, in any order.
+    pub frequency_trip_limits_hz: Vec<f64>,
     /// Identifies the parameters.
     program_hash: ArtifactHash,
 }
@@ -46,8 +50,12 @@ impl ChannelLimits {
         let is_used_feedback = |&index: &usize| used_flags[index] && channels[index].feedback_setpoint.is_some();
         let feedback_age_limit_ms =
             (0..channels.len()).filter(is_used_feedback).map(|index| profile.age_limits_ms[index]).max().unwrap_or(0);
-        let mut parameters = program.get_parameters().iter().zip(profile.parameter_set.get_values());
+        let parameters = program.get_parameters().iter().zip(profile.parameter_set.get_values());
+        let frequency_trip_limits = parameters.clone().filter(|(parameter, _)| {
+            parameter.unit == "Hz" && FREQUENCY_TRIP_PREFIXES.iter().any(|prefix| parameter.name.starts_with(prefix))
+        });
         let resume_timeout = parameters
+            .clone()
             .find(|(parameter, _)| parameter.name == RESUME_TIMEOUT_PARAMETER)
             .and_then(|(_, &timeout_s)| Duration::try_from_secs_f64(timeout_s).ok())
             .unwrap_or_default();
@@ -56,6 +64,7 @@ impl ChannelLimits {
             age_limits,
             used_flags,
             feedback_timeout: resume_timeout.saturating_add(Duration::from_millis(feedback_age_limit_ms.into())),
+            frequency_trip_limits_hz: frequency_trip_limits.map(|(_, &limit_hz)| limit_hz).collect(),
             program_hash: profile.program_hash,
         }
     }

@@ -1,6 +1,7 @@
 //! Derives each loop's alarms from the nodes' reports, as `status` does.
 
 use crate::alarms::Alarm;
+use crate::command_queue::ScheduleSummary;
 use crate::deployment::Deployment;
 use crate::point_table::Update;
 use crate::settings::SignalKind;
@@ -51,6 +52,14 @@ impl<'a> AlarmSource<'a> {
         }
     }
 
+    /// Returns `None` unless 2 replicas agree on the loop's commands.
+    fn find_schedule(&self, loop_id: LoopId) -> Option<ScheduleSummary> {
+        let index = self.status.loops.binary_search_by_key(&loop_id, |status| status.id).ok()?;
+        let commands = &self.status.commands[self.status.loops[index].command_index?].commands;
+        let summary = commands.schedule.as_ref().map(|schedule| (schedule.hash, schedule.is_superseded));
+        (commands.state != CommandState::Unknown).then_some(summary)
+    }
+
     /// Returns `None` if the alarm is not raised, but the nodes that would raise it have not answered. Of 3 replicas, 2 are correct.
     pub fn find_value(&self, loop_id: LoopId, alarm: Alarm) -> Option<bool> {
         let shard = self.configuration.cluster.find_shard(loop_id)?;
@@ -80,12 +89,14 @@ impl<'a> AlarmSource<'a> {
     }
 }
 
-pub fn fetch_alarm_updates(deployment: &Deployment) -> Vec<Update> {
+/// Also returns the schedules that the same reports show, each with its loop's index.
+pub fn fetch_alarm_updates(deployment: &Deployment) -> (Vec<Update>, Vec<(usize, ScheduleSummary)>) {
     let (Deployment { settings, configuration, .. }, expires_at) = (deployment, Instant::now() + ALARM_LIFETIME);
     let time = read_system_clock().now;
     let source = AlarmSource::new(configuration, &fetch_reports(configuration, &Vec::from_iter(&configuration.nodes)));
-    let mut updates = Vec::new();
+    let (mut updates, mut schedules) = (Vec::new(), Vec::new());
     for (loop_index, loop_id) in deployment.list_loops() {
+        schedules.extend(source.find_schedule(loop_id).map(|schedule| (loop_index, schedule)));
         for (signal_index, signal) in settings.signals.iter().enumerate() {
             if let SignalKind::Alarm(alarm) = signal.kind {
                 let (point_index, value) =
@@ -100,5 +111,5 @@ pub fn fetch_alarm_updates(deployment: &Deployment) -> Vec<Update> {
             }
         }
     }
-    updates
+    (updates, schedules)
 }

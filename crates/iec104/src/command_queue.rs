@@ -3,6 +3,7 @@
 use crate::asdu::Request;
 use crate::merging::MergedCommand;
 use quorumloop_client::dispatch::Outcome;
+use quorumloop_controller::ArtifactHash;
 use quorumloop_wire::{Period, ShardId};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -17,6 +18,8 @@ const BATCH_COUNT_MAX: usize = 2;
 const RENEWAL_LEAD_TIME: Duration = Duration::from_millis(1000);
 
 pub type ConnectionId = u64;
+/// A loop's schedule, if any: its hash, and whether a command without an expiry has replaced it.
+pub type ScheduleSummary = Option<(ArtifactHash, bool)>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum JobKind {
@@ -104,6 +107,10 @@ struct LoopQueue {
     /// Its last job has had no timely answer.
     has_timed_out: bool,
     lease: Option<Lease>,
+    /// The last one that the replicas have reported.
+    schedule: ScheduleSummary,
+    /// Since the start of the last setpoint or renewal, whose values may so be outdated.
+    has_schedule_changed: bool,
 }
 
 pub struct CommandQueue {
@@ -117,6 +124,7 @@ impl LoopQueue {
     fn find_due_kind(&self, now: Instant, connection_flags: &[bool]) -> Option<JobKind> {
         let is_due = |lease: &Lease| {
             let due_at = lease.renews_at.map(|renews_at| renews_at.min(lease.continues_at.unwrap_or(renews_at)));
+            let due_at = due_at.map(|due_at| if self.has_schedule_changed { now } else { due_at });
             connection_flags[lease.centre_index] && due_at.is_some_and(|it| (it..lease.expires_at).contains(&now))
         };
         match () {
@@ -133,7 +141,7 @@ impl LoopQueue {
             self.has_running_trip = true;
             return Job { loop_index, order: self.trips.pop_front(), previous: None, start_period: None };
         }
-        self.has_running_command = true;
+        (self.has_running_command, self.has_schedule_changed) = (true, false);
         self.lease.take_if(|lease| now >= lease.expires_at);
         let previous = self.lease.as_ref().map(|lease| lease.command.clone());
         let start_period = self.lease.as_mut().filter(|_| kind == JobKind::Renewal).and_then(|lease| {
@@ -154,6 +162,12 @@ impl CommandQueue {
         let queue = &mut self.loops[loop_index];
         let orders = if order.value.is_some() { &mut queue.setpoints } else { &mut queue.trips };
         (orders.len() < WAITING_COUNT_MAX).then(|| orders.push_back(order)).is_some()
+    }
+
+    /// A change makes the loop's renewal due, since the gateway's command covers the schedule.
+    pub fn store_schedule(&mut self, loop_index: usize, schedule: ScheduleSummary) {
+        let queue = &mut self.loops[loop_index];
+        queue.has_schedule_changed |= std::mem::replace(&mut queue.schedule, schedule) != schedule;
     }
 
     /// Removes and returns the setpoints that have waited too long, or that can no longer be answered. No trip is dropped.

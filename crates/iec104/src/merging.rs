@@ -160,6 +160,9 @@ impl MergeRequest {
             return Ok(None);
         }
 
+        // No action withdraws a command, so only a newer one can end the values of a schedule that has been cleared.
+        let is_previous_in_force =
+            previous.zip(state.started.first()).is_some_and(|(it, entry)| it.is_own_entry(entry, self.signer));
         let select_value = |(index, CommandField { name, .. }): (usize, &CommandField)| {
             if let Some(field) = own_fields.get(name) {
                 return Ok(field.value);
@@ -170,7 +173,9 @@ impl MergeRequest {
             let value = *settings.default_values.get(name).with_context(|| format!("[setpoints] lacks {name}"))?;
             // A default such as `run` must not start a plant without a new setpoint.
             let is_unchanged = previous.is_some_and(|previous| previous.values.get(index) == Some(&value));
-            ensure!(self.setpoint.is_some() || is_unchanged, "the command that gave {name} its value has ended");
+            let is_withdrawal = is_previous_in_force && value == 0.0;
+            let may_use_default = self.setpoint.is_some() || is_unchanged || is_withdrawal;
+            ensure!(may_use_default, "the command that gave {name} its value has ended");
             Ok(value)
         };
         let values = fields.iter().enumerate().map(select_value).collect::<Result<CommandValues>>()?;

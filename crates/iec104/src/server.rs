@@ -1,7 +1,7 @@
 //! The sockets and threads. One thread serves all connections, and never waits for a node.
 
 use crate::alarm_reader::fetch_alarm_updates;
-use crate::command_queue::{Batch, ConnectionId, JobResult};
+use crate::command_queue::{Batch, ConnectionId, JobResult, ScheduleSummary};
 use crate::deployment::Deployment;
 use crate::dispatcher::dispatch_batch;
 use crate::measurement_reader::MeasurementReader;
@@ -41,7 +41,8 @@ const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 type SharedDeployment = Arc<Mutex<Arc<Deployment>>>;
 
 enum Message {
-    Updates(Vec<Update>),
+    /// With the schedules that have been read, by loop index.
+    Updates(Vec<Update>, Vec<(usize, ScheduleSummary)>),
     Results(Arc<Batch>, Vec<JobResult>),
 }
 
@@ -141,7 +142,12 @@ impl Server {
             self.read_streams(now);
             for message in self.messages.try_iter() {
                 match message {
-                    Message::Updates(updates) => updates.into_iter().for_each(|it| self.station.store_update(it, now)),
+                    Message::Updates(updates, schedules) => {
+                        updates.into_iter().for_each(|it| self.station.store_update(it, now));
+                        schedules
+                            .into_iter()
+                            .for_each(|(index, schedule)| self.station.store_schedule(index, schedule));
+                    }
                     Message::Results(batch, results) => self.station.finish_batch(&batch, &results, now),
                 }
             }
@@ -158,13 +164,14 @@ impl Server {
         &self,
         name: &str,
         interval: Duration,
-        mut fetch_updates: impl FnMut(&Deployment) -> Vec<Update> + Send + 'static,
+        mut fetch_updates: impl FnMut(&Deployment) -> (Vec<Update>, Vec<(usize, ScheduleSummary)>) + Send + 'static,
     ) -> io::Result<JoinHandle<()>> {
         let (shared, sender) = (self.deployment.clone(), self.sender.clone());
         Builder::new().name(name.into()).spawn(move || {
             loop {
                 let (deployment, started_at) = (shared.lock().clone(), Instant::now());
-                _ = sender.send(Message::Updates(fetch_updates(&deployment)));
+                let (updates, schedules) = fetch_updates(&deployment);
+                _ = sender.send(Message::Updates(updates, schedules));
                 sleep(interval.saturating_sub(started_at.elapsed()));
             }
         })
@@ -214,8 +221,9 @@ pub fn run_gateway(
     tracing::info!("serving {} points on {addresses:?}", settings.count_points());
     let mut reader = MeasurementReader::default();
     let threads = [
-        server
-            .start_reader("measurements", MEASUREMENT_INTERVAL, move |deployment| reader.fetch_updates(deployment))?,
+        server.start_reader("measurements", MEASUREMENT_INTERVAL, move |deployment| {
+            (reader.fetch_updates(deployment), Vec::new())
+        })?,
         server.start_reader("alarms", ALARM_INTERVAL, fetch_alarm_updates)?,
         Builder::new().name("iec104".into()).spawn(|| server.serve_connections())?,
     ];

@@ -3,7 +3,7 @@
 use crate::asdu::{
     BROADCAST_ADDRESS, Body, Cause, Operation, Request, STATION_INTERROGATION, TimeTag, decode_time_tag,
 };
-use crate::command_queue::{Batch, CommandQueue, ConnectionId, JobResult, Order, WAITING_COUNT_MAX};
+use crate::command_queue::{Batch, CommandQueue, ConnectionId, JobResult, Order, ScheduleSummary, WAITING_COUNT_MAX};
 use crate::control_centre::{ControlCentre, Event, encode_events};
 use crate::link::{Indication, Link};
 use crate::point_table::{PointTable, Update};
@@ -355,6 +355,10 @@ impl Station {
         let is_connected = |index| self.connections.values().any(|it| it.centre_index == index && it.link.is_started());
         let connection_flags = Vec::from_iter((0..self.centres.len()).map(is_connected));
         self.commands.take_batches(now.instant, shard_ids, &connection_flags)
+    }
+
+    pub fn store_schedule(&mut self, loop_index: usize, schedule: ScheduleSummary) {
+        self.commands.store_schedule(loop_index, schedule);
     }
 
     /// `results` has one entry per job.

@@ -111,7 +111,7 @@ pub struct Estimator {
     currents: Run,
     /// The time of the newest sample, from any origin.
     time_s: f64,
-    tracker: FrequencyTracker,
+    pub tracker: FrequencyTracker,
 }
 
 impl Estimator {

@@ -12,8 +12,10 @@ const RESIDUAL_MAX_HZ: f64 = 0.05;
 /// A response of 3.2 pu/Hz on a reactance of 0.2 pu feeds back 0.1 s times the power's rate, and predictive tracking adds to that
 /// around 17 Hz. Two stages keep the loop stable up to 0.3 pu, where one of 0.12 s oscillates at 0.2 pu.
 const TIME_CONSTANTS_S: [f64; 2] = [0.08, 0.07];
-/// A larger deviation from the nominal frequency is not filtered. The fast trip limits lie there, and the steep responses do not.
+/// A larger deviation from the nominal frequency is not filtered. The steep responses do not lie there.
 const FILTERED_DEVIATION_MAX_HZ: f64 = 1.0;
+/// By which the filtered frequency is moved past a trip limit. It exceeds the rounding of a reading.
+const TRIP_LIMIT_MARGIN_HZ: f64 = 0.001;
 /// It outlasts a fault and its clearing. Estimates that are unsteady for longer are taken as they are.
 const HOLD_DURATION_MAX_S: f64 = 0.3;
 /// For a voltage without a phase. The site has ceased then, and trips by default after 2 s.
@@ -43,6 +45,8 @@ struct Measurement {
 #[derive(Clone)]
 pub struct FrequencyTracker {
     nominal_frequency_hz: f64,
+    /// The controller's, in any order.
+    pub trip_limits_hz: Vec<f64>,
     /// The time and the value of each estimate of an unbroken run, oldest first. Only the first is older than the window.
     estimates: VecDeque<(f64, f64)>,
     measurement: Option<Measurement>,
@@ -54,7 +58,14 @@ pub struct FrequencyTracker {
 impl FrequencyTracker {
     pub fn new(nominal_frequency_hz: f64) -> Self {
         let (estimates, updated_at_s) = (VecDeque::new(), f64::NEG_INFINITY);
-        Self { nominal_frequency_hz, estimates, measurement: None, updated_at_s, hold_start_s: 0.0 }
+        Self {
+            nominal_frequency_hz,
+            trip_limits_hz: Vec::new(),
+            estimates,
+            measurement: None,
+            updated_at_s,
+            hold_start_s: 0.0,
+        }
     }
 
     /// Returns true if the estimates of a whole window lie on a line.
@@ -72,6 +83,15 @@ impl FrequencyTracker {
         first_time_s <= window_start_s && self.estimates.iter().all(is_on_line)
     }
 
+    /// Moves `filtered_hz` to the same side of each trip limit as `estimate_hz`, so that the filter neither delays nor prolongs an
+    /// excursion. The result stays at the limit, so it feeds nothing back.
+    fn cross_trip_limits(&self, filtered_hz: f64, estimate_hz: f64) -> f64 {
+        self.trip_limits_hz.iter().fold(filtered_hz, |frequency_hz, &limit_hz| match estimate_hz > limit_hz {
+            true => frequency_hz.max(estimate_hz.min(limit_hz + TRIP_LIMIT_MARGIN_HZ)),
+            false => frequency_hz.min(estimate_hz.max(limit_hz - TRIP_LIMIT_MARGIN_HZ)),
+        })
+    }
+
     fn take_estimate(&mut self, time_s: f64, estimate_hz: f64) {
         let offset_hz = estimate_hz - self.nominal_frequency_hz;
         let target_hz = offset_hz.clamp(-FILTERED_DEVIATION_MAX_HZ, FILTERED_DEVIATION_MAX_HZ);
@@ -84,6 +104,7 @@ impl FrequencyTracker {
             *deviation_hz = filtered_hz;
         }
         let frequency_hz = if offset_hz == target_hz { self.nominal_frequency_hz + filtered_hz } else { estimate_hz };
+        let frequency_hz = self.cross_trip_limits(frequency_hz, estimate_hz);
         self.measurement = Some(Measurement { time_s, frequency_hz, deviations_hz });
     }
 

@@ -6,6 +6,7 @@ use crate::tables::Publisher;
 use iec61850_rs::Limits;
 use iec61850_rs::proto::ethernet::Frame;
 use iec61850_rs::proto::sv::{AsduView, SavPduView, SmpSynch};
+use quorumloop_gateway::ChannelLimits;
 use quorumloop_wire::Time;
 
 pub const SAMPLE_RATES: [u16; 2] = [4000, 4800];
@@ -122,5 +123,9 @@ impl Subscriber for SampleSubscriber {
 
     fn get_values(&self) -> &PointValues {
         &self.values
+    }
+
+    fn set_limits(&mut self, limits: &ChannelLimits) {
+        self.estimator.tracker.trip_limits_hz.clone_from(&limits.frequency_trip_limits_hz);
     }
 }

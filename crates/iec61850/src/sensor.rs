@@ -69,6 +69,7 @@ impl Receiver {
             if link.is_err() {
                 subscription.expire_readings();
             }
+            subscription.update_limits();
             let (fault, readings) = (subscription.take_fault(), subscription.check_readings(now));
             let publisher = subscription.get_publisher();
             match (&link, readings.and(fault)) {

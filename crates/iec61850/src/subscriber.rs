@@ -1,6 +1,7 @@
 //! What the decoders of GOOSE and of Sampled Values have in common. They do no I/O and read no clock.
 
 use iec61850_rs::proto::ethernet::Frame;
+use quorumloop_gateway::ChannelLimits;
 use quorumloop_wire::Time;
 
 pub const MILLISECOND: Time = 1_000_000;
@@ -94,4 +95,7 @@ pub trait Subscriber: Send {
     fn receive_frame(&mut self, frame: &Frame, arrived_at: Time, now: Time) -> bool;
 
     fn get_values(&self) -> &PointValues;
+
+    /// Takes those of the loop's controller. Only a decoder that filters its values needs them.
+    fn set_limits(&mut self, _limits: &ChannelLimits) {}
 }

@@ -64,9 +64,15 @@ impl Subscription {
             triple_buffer(&Readings { values: vec![f32::NAN; outputs.len()], expires_at: Time::MIN });
         let (input, subscriber) = (input.clone(), input.create_subscriber(loop_index));
         let limit_source = input.limit_sources[loop_index].clone();
-        let subscription =
+        let mut subscription =
             Self { input, limit_source, loop_index, subscriber, outputs, readings, fault: None, terms: Vec::new() };
+        subscription.update_limits();
         (!channels.is_empty()).then_some((subscription, Inlet { readings: output, channels }))
+    }
+
+    /// Follows an `apply` of the loop's parameters.
+    pub fn update_limits(&mut self) {
+        self.subscriber.set_limits(&self.limit_source.get_limits());
     }
 
     pub fn get_publisher(&self) -> &Publisher {

@@ -21,6 +21,8 @@ const VERIFICATION_INTERVAL: Duration = Duration::from_secs(1);
 const BACKOFF_LOSS_COUNT: u32 = 2;
 /// One wrong response makes two successive reads differ from their predecessors.
 const SPLIT_READ_ATTEMPT_COUNT: usize = 3;
+/// The models of the powers, the setpoints and the temperatures. Model 802 is also read on equipment that implements none of it.
+const SIGNED_VALUE_MODEL_IDS: [u16; 3] = [701, 704, 803];
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Access {
@@ -226,6 +228,9 @@ impl Connection {
         let registers = self.read_consistent_parts(model).await?;
         let checked_registers = &registers[if self.record.zero_models.contains(&model_id) { 0 } else { 2 }..];
         ensure!(checked_registers.iter().any(|&register| register != 0), "all its registers are 0");
+        // A communication card that has lost its equipment answers with 0xFFFF, which signed points would take for -1.
+        let lacks_values = registers[2..].iter().all(|&register| register == u16::MAX);
+        ensure!(!(lacks_values && SIGNED_VALUE_MODEL_IDS.contains(&model_id)), "all its registers are 0xFFFF");
         self.mismatches.remove(&model_id);
         if let [id, found_length] = registers[..2]
             && [id, found_length] != [model_id, length]

@@ -183,7 +183,11 @@ impl FunctionWriter {
 
     /// Fails if `model` shows a change that disarms the function, and that the timer or the gateway will undo.
     pub fn check_panel_actions(&self, model: &[u16]) -> Result<()> {
-        let Function { enable_flag, revert_value, .. } = self.function;
+        let Function { enable_flag, revert_flag, revert_value, .. } = self.function;
+        // One part of a split read can have only 0xFFFF, which is a revert value of -1.
+        if enable_flag.decode_integer(model).and(revert_flag.decode_integer(model)).is_none() {
+            return Ok(());
+        }
         ensure!(self.function.is_limit() || !self.is_enabled_by_expiry(model), "not armed: {enable_flag} was 0");
         match revert_value.decode_integer(model).filter(|&integer| integer != 0 && self.has_fixed_revert_value()) {
             Some(integer) => bail!("not armed: {revert_value} was {integer}"),

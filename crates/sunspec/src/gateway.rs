@@ -4,7 +4,7 @@ use crate::arm::{LoopStates, add_handlers};
 use crate::configuration::{EquipmentGroup, list_equipment};
 use crate::connection::Connection;
 use crate::function::Function;
-use crate::loop_changes::{TABLE_KEY, add_loop_handler, list_added_loops};
+use crate::loop_changes::{TABLE_KEY, add_loop_handler, keeps_node_running, list_added_loops};
 use crate::loop_state::LoopState;
 use crate::poller::Poller;
 use crate::records::{COMMISSION_COMMAND, EquipmentFile, EquipmentRecord, format_loop_name};
@@ -74,6 +74,10 @@ impl Gateway {
             }
             _ => Ok(None),
         };
+        // Such a change, as a key's revocation, does not concern the records, so one that is missing already must not block it.
+        if keeps_node_running(running, next, node_name).unwrap_or(false) {
+            return Ok(());
+        }
         let Some(gateway) = find_gateway(next)? else { return Ok(()) };
         gateway.file.check_groups(gateway.groups.iter().map(Arc::as_ref))?;
         gateway.check_start()?;

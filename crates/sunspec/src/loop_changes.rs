@@ -74,6 +74,17 @@ pub fn list_added_loops(running: &Configuration, next: &Configuration, node: &No
     Ok(added_indexes)
 }
 
+/// Returns whether the node `node_name` takes `next` without a restart and with the same equipment.
+pub fn keeps_node_running(running: &Configuration, next: &Configuration, node_name: &str) -> Result<bool> {
+    let Some(&node_id) = running.plan.node_ids.get(node_name) else { return Ok(false) };
+    let node = running.get_node(node_id);
+    let (former_settings, settings) = (SettingsFile::parse_text(&running.text)?, SettingsFile::parse_text(&next.text)?);
+    Ok(next.plan.node_ids.get(node_name) == Some(&node.id)
+        && running.cluster.find_restart_cause(&next.cluster, node.id).is_none()
+        && former_settings.find_restart_setting(&settings, node, None)?.is_none()
+        && list_loops(running, node.id)? == list_loops(next, node.id)?)
+}
+
 #[derive(Serialize, Deserialize)]
 struct LoopsRequest;
 

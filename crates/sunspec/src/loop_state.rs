@@ -78,6 +78,10 @@ pub struct TableStatus {
     pub is_armed: bool,
     /// Its last reads have succeeded, and shown the safe values.
     pub has_safe_values: bool,
+    /// Its last reads have shown a disconnected battery.
+    pub has_open_contactor: bool,
+    /// Its last reads have shown an inverter without any AC voltage.
+    pub lacks_voltage: bool,
     /// A trip abandons a request that has taken longer.
     pub response_delay_max: Duration,
     pub opening: OpeningProgress,
@@ -110,6 +114,8 @@ pub struct LoopState {
     /// Since when the setpoints open a switch and writes are allowed, while both hold.
     opening_requested_at: Option<Instant>,
     pub arming: Arming,
+    /// [`Self::needs_battery_for_voltage`] at the start of the last `arm`. The closing itself ends that condition.
+    may_arm_during_trip: bool,
     /// Why the loop needs `arm`, although the registers may no longer show it: reversed power, or an action at the panel. Only
     /// a completed `arm` ends it.
     pub latch: Option<String>,
@@ -149,6 +155,7 @@ impl LoopState {
             setpoints,
             opening_requested_at: None,
             arming: Arming::Finished(Err("the actuator node has restarted".into())),
+            may_arm_during_trip: false,
             latch: None,
             is_following: false,
             held_at: Instant::now(),
@@ -234,6 +241,12 @@ impl LoopState {
         })
     }
 
+    /// Returns since when the setpoints open a switch.
+    pub fn read_opening_time(&mut self) -> Option<Instant> {
+        self.read_setpoints();
+        self.opening_requested_at
+    }
+
     pub fn is_opening_pending(&mut self, table_index: usize) -> bool {
         self.read_state() == State::Opening && !self.tables[table_index].opening.has_tried_opening
     }
@@ -246,6 +259,15 @@ impl LoopState {
     /// Returns whether the last setpoints say that a trip cannot be ruled out yet.
     fn has_unknown_state(&self) -> bool {
         self.program.get_unknown_state_setpoints() == Some(&self.setpoints.output_buffer().values)
+    }
+
+    /// Some inverters measure no voltage without their battery, so the trip for undervoltage ends only after `arm`. A battery's
+    /// contactor connects nothing to the grid, unlike the other switches.
+    fn needs_battery_for_voltage(&self) -> bool {
+        self.has_switch()
+            && self.switches.iter().all(|switch| switch.point.model_id == 802)
+            && self.tables.iter().any(|table| table.has_open_contactor)
+            && self.tables.iter().any(|table| table.lacks_voltage)
     }
 
     /// Fails while nothing may be enabled or closed.
@@ -261,13 +283,17 @@ impl LoopState {
         let values = &self.setpoints.output_buffer().values;
         let has_trip_value = values.iter().enumerate().any(|(index, &value)| self.program.is_trip(index, value));
         let opens_switch = self.switches.iter().any(|switch| switch.is_opened_by(values));
-        let is_tripped = opens_switch || is_operator_trip || has_trip_value && !self.has_unknown_state();
+        let is_other_trip = has_trip_value && !self.has_unknown_state() && !self.may_arm_during_trip;
+        let is_tripped = opens_switch || is_operator_trip || is_other_trip;
         ensure!(!is_tripped, "the loop is tripped: `quorumloop status` gives the cause");
         Ok(())
     }
 
     /// Returns `false` if the loop has no agreed setpoints now, since those may have a trip.
     pub fn start_arming(&mut self) -> Result<bool> {
+        if matches!(self.arming, Arming::Finished(_)) {
+            self.may_arm_during_trip = self.needs_battery_for_voltage();
+        }
         self.check_arming()?;
         let is_ready = self.read_setpoints().is_applied && !self.has_unknown_state();
         if is_ready && matches!(self.arming, Arming::Finished(_)) {

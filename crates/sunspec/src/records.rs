@@ -40,10 +40,20 @@ pub struct Identity {
     pub serial_number: String,
 }
 
+/// Some firmware leaves the same byte of each register 0. Ending such a string at that NUL would make serial numbers equal.
+fn has_one_character_per_register(bytes: &[u8]) -> bool {
+    let (registers, _) = bytes.as_chunks::<2>();
+    let is_byte_unused = |index: usize| registers.iter().all(|register| register[index] == 0);
+    registers.first().is_some_and(|&register| register != [0; 2]) && (0..2).any(is_byte_unused)
+}
+
 impl Identity {
     /// `model` is model 1. A string ends at its first NUL, and firmware need not clear the bytes after that.
     pub fn decode_model(model: &[u16]) -> Self {
-        Self::decode_fields(model, |bytes| bytes.into_iter().take_while(|&byte| byte != 0).collect())
+        Self::decode_fields(model, |bytes| match has_one_character_per_register(&bytes) {
+            true => bytes.into_iter().filter(|&byte| byte != 0).collect(),
+            false => bytes.into_iter().take_while(|&byte| byte != 0).collect(),
+        })
     }
 
     /// Returns the identity as version 0.5.0 has recorded it: with the bytes after each NUL.

@@ -17,6 +17,7 @@ const IMPLAUSIBLE_TIMEOUT: Duration = Duration::from_secs(1);
 const GRID_VOLTAGES: [&str; 5] = ["LLV", "LNV", "VL1", "VL2", "VL3"];
 /// At this share of its peak or less, a voltage explains why the equipment measures no frequency.
 const DEAD_GRID_RATIO: f64 = 0.5;
+const VOLTAGE_NOISE_MAX_V: f64 = 10.0;
 /// A reading within this share of the last plausible one is no sign of a corrupt response. The controller judges it, since `set`
 /// may have widened its range beyond that of the file.
 const CONTINUITY_SHARE: f32 = 0.1;
@@ -51,6 +52,12 @@ fn check_battery_state(model: &[u16]) -> Result<()> {
     let Some(state) = get_point(802, "State").decode_integer(model) else { return Ok(()) };
     ensure!(matches!(state, 1..=6 | 99), "802.State is {state}, expected 1 to 6 or 99");
     Ok(())
+}
+
+/// Returns whether `model`, which is 701, has voltages and all of them are noise.
+pub fn lacks_voltage(model: &[u16]) -> bool {
+    let voltages_v = GRID_VOLTAGES.iter().filter_map(|name| get_point(701, name).decode_value(model).ok());
+    voltages_v.reduce(f64::max).is_some_and(|voltage_v| voltage_v <= VOLTAGE_NOISE_MAX_V)
 }
 
 /// A bridge's zeros look like a dead grid, so the status points of model 701 that read 0 become "not implemented".

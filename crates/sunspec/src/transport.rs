@@ -5,6 +5,7 @@ use crate::unit_outage::OutageTracker;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use quorumloop_configuration::Address;
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_modbus::client::{self, Client};
@@ -20,9 +21,11 @@ pub const QUIET_TIMES: [Duration; 3] = [Duration::ZERO, Duration::from_secs(1), 
 /// After a response, this many new connections that the equipment closes do not advance [`QUIET_TIMES`]. It may have
 /// reached its connection limit, and a quiet time would delay the use of the next free connection.
 const REFUSAL_COUNT_MAX: u32 = 8;
-/// Replaces a shorter timeout once a connection to a shared bridge has had no response, and until the unit answers. The bridge
-/// may need longer to report a dead unit, and each abandoned request would lengthen its queue for all units.
-const BRIDGE_TIMEOUT_MIN: Duration = Duration::from_secs(10);
+/// The longest extension of the timeout once a connection to a shared bridge has had no response, and until the unit answers. The
+/// bridge may need longer to report a dead unit, and each abandoned request would lengthen its queue for all units.
+const BRIDGE_TIMEOUT_MAX: Duration = Duration::from_secs(10);
+/// During that extension.
+const TRIP_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// The delays before each repeat of a request that gets a transient exception.
 const REPEAT_DELAYS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(10)];
 /// Each response multiplies the time of an earlier, slower one by this.
@@ -53,6 +56,9 @@ fn describe_exception(exception: ExceptionCode) -> anyhow::Error {
     anyhow::Error::new(exception).context(format!("Modbus exception {}", u8::from(exception)))
 }
 
+/// Returns since when the loop has a trip that opens a switch.
+pub type TripTimeReader = Arc<dyn Fn() -> Option<Instant> + Send + Sync>;
+
 pub struct Transport {
     pub endpoint: Endpoint,
     pub request_timeout: Duration,
@@ -79,6 +85,11 @@ pub struct Transport {
     /// The process has stood still in this cycle, so what it has read is outdated.
     was_paused: bool,
     pub outage_tracker: OutageTracker,
+    /// The last response of the unit, or the start.
+    responded_at: Instant,
+    /// The last request has had an exception, so the bridge answers for the unit.
+    is_bridge_answering: bool,
+    pub trip_time_reader: Option<TripTimeReader>,
 }
 
 impl Transport {
@@ -99,6 +110,9 @@ impl Transport {
             active_at: Instant::now(),
             was_paused: false,
             outage_tracker: OutageTracker::default(),
+            responded_at: Instant::now(),
+            is_bridge_answering: false,
+            trip_time_reader: None,
         }
     }
 
@@ -219,6 +233,23 @@ impl Transport {
         }
     }
 
+    /// Returns a function that gives the extended timeout of a request that is sent now.
+    ///
+    /// A silent bridge may be slow, or may have dropped the request. The wait for it at most doubles the outage, and the time for
+    /// which a trip has been pending, so a new trip ends it.
+    fn create_bridge_timeout_reader(&self) -> impl Fn() -> Duration + Send + use<> {
+        let Self { responded_at, is_bridge_answering, .. } = *self;
+        let (trip_time_reader, sent_at) = (self.trip_time_reader.clone(), Instant::now());
+        move || {
+            if is_bridge_answering {
+                return BRIDGE_TIMEOUT_MAX;
+            }
+            let tripped_at = trip_time_reader.as_ref().and_then(|read_trip_time| read_trip_time());
+            let waiting_since = responded_at.max(tripped_at.unwrap_or(responded_at));
+            sent_at.saturating_duration_since(waiting_since).min(BRIDGE_TIMEOUT_MAX)
+        }
+    }
+
     /// Any failure but a Modbus exception closes the connection, so that no late response is taken for a later one.
     async fn send_request_once(&mut self, request: Request<'_>) -> Result<Response> {
         self.detect_pause();
@@ -226,11 +257,18 @@ impl Transport {
         ensure!(!(is_write && self.was_paused), "the node was paused between reading and writing");
         // Only the identity is read before the first response, and it does not become outdated.
         let waits_for_bridge = self.endpoint.shares_bridge && self.silent_connection_count > 1;
-        let response_timeout =
-            if waits_for_bridge { self.request_timeout.max(BRIDGE_TIMEOUT_MIN) } else { self.request_timeout };
+        let read_bridge_timeout = self.create_bridge_timeout_reader();
         let (client, sent_at) = (self.client.as_mut().map_err(|cause| anyhow!("{cause}"))?, Instant::now());
-        let cause = match timeout(response_timeout, client.call(request)).await {
-            Ok(Ok(Ok(response))) => {
+        let mut call = client.call(request);
+        let mut result = timeout(self.request_timeout, &mut call).await.ok();
+        while result.is_none() && waits_for_bridge && sent_at.elapsed() < read_bridge_timeout() {
+            result = timeout(TRIP_CHECK_INTERVAL, &mut call).await.ok();
+        }
+        drop(call);
+        self.is_bridge_answering = matches!(result, Some(Ok(Err(_))));
+        let cause = match result {
+            Some(Ok(Ok(response))) => {
+                self.responded_at = Instant::now();
                 (self.silent_connection_count, self.remaining_refusal_count) = (0, REFUSAL_COUNT_MAX);
                 if waits_for_bridge {
                     self.active_at = Instant::now();
@@ -239,11 +277,11 @@ impl Transport {
                 }
                 return Ok(response);
             }
-            Ok(Ok(Err(exception))) => return Err(describe_exception(exception)),
+            Some(Ok(Err(exception))) => return Err(describe_exception(exception)),
             // For the end of the stream, the library gives an unrelated error number.
-            Ok(Err(tokio_modbus::Error::Transport(error))) if error.raw_os_error().is_some() => CLOSED_CAUSE.into(),
-            Ok(Err(error)) => format!("invalid response: {error}"),
-            Err(_) => self.describe_timeout(),
+            Some(Err(tokio_modbus::Error::Transport(error))) if error.raw_os_error().is_some() => CLOSED_CAUSE.into(),
+            Some(Err(error)) => format!("invalid response: {error}"),
+            None => self.describe_timeout(),
         };
         (self.client, self.may_restore) = (Err(cause.clone()), self.silent_connection_count == 0);
         if self.was_closed_by_equipment() && self.silent_connection_count == 0 && !self.is_pipelined {

@@ -5,6 +5,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tokio_modbus::ExceptionCode;
 
+/// An outage has no pauses for this time, within which the reference inverter returns to its power without a ramp.
+const PAUSE_DELAY: Duration = Duration::from_secs(1);
 /// The pause between two probes is this many times the duration of a failed one.
 const PAUSE_FACTOR: u32 = 20;
 /// Bounds the delay of the first write to a unit that has returned.
@@ -41,8 +43,9 @@ impl OutageTracker {
         let Some(outage) = self.outage.as_mut().filter(|_| has_cycle_failed) else { return };
         if let Some(duration) = outage.failure_duration.take() {
             let pause_max = PAUSE_MAX.max(PAUSE_FACTOR_MIN * duration);
-            // The pause at most doubles a short outage.
-            let pause = (PAUSE_FACTOR * duration).min(pause_max).min(outage.started_at.elapsed());
+            // The pause at most doubles the rest of a short outage.
+            let overrun = outage.started_at.elapsed().saturating_sub(PAUSE_DELAY);
+            let pause = (PAUSE_FACTOR * duration).min(pause_max).min(overrun);
             outage.probe_at = Some(Instant::now() + pause);
             outage.probe_index += 1;
         }

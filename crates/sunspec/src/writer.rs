@@ -10,7 +10,7 @@ use crate::function_writer::FunctionWriter;
 use crate::loop_state::{Arming, FAILURE_TIMEOUT, LoopState, RESPONSE_DELAY_MIN, State};
 use crate::points::{Point, check_setting};
 use crate::records::EquipmentRecord;
-use crate::response_filter::ResponseFilter;
+use crate::response_filter::{ResponseFilter, lacks_voltage};
 use crate::saturation::OutputLost;
 use crate::scheduler::{Cycle, STOP_TIMEOUT, URGENCY_INTERVAL, select_first};
 use crate::switch::find_open_contact;
@@ -142,6 +142,10 @@ impl Writer {
     /// Returns `false` if it has left out reads for an urgent write. Those of local control must be recent for that.
     async fn read_equipment(&mut self, connection: &mut Connection) -> Result<bool> {
         self.controls.models.clear();
+        connection.transport.trip_time_reader.get_or_insert_with(|| {
+            let state = self.state.clone();
+            Arc::new(move || state.lock().read_opening_time())
+        });
         let mut result = connection.start_cycle().await;
         let is_recent = self.read_at.is_some_and(|time| time.elapsed() <= self.interval + RESPONSE_DELAY_MIN);
         let (state, table_index) = (self.state.clone(), self.table_index);
@@ -211,6 +215,8 @@ impl Writer {
         let table = &mut state.tables[self.table_index];
         table.is_armed = armed.is_ok() && !connection.has_mismatch() && (is_complete || table.is_armed);
         table.has_safe_values = is_complete && self.controls.check_safe_values().is_ok();
+        table.has_open_contactor = models.get(&802).is_some_and(|model| find_open_contact(model).is_some());
+        table.lacks_voltage = models.get(&701).is_some_and(|model| lacks_voltage(model));
         table.opening.is_idle |= table.opening.zeroed_at.is_some() && idle_flags.iter().min() == Some(&true);
         state.update_state();
         match state.read_state() {

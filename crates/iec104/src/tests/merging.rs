@@ -7,7 +7,7 @@ use crate::dispatcher::create_merge_request;
 use quorumloop_controller::commands::{
     Action, Command, CommandState, Continuation, Row, Schedule, Setting, SignerId, StepTime, Target,
 };
-use quorumloop_controller::{CommandValues, LoopTime};
+use quorumloop_controller::{ArtifactHash, CommandValues, LoopTime};
 
 const PERIOD_MS: u64 = 50;
 const PERIOD_NS: i64 = PERIOD_MS as i64 * 1_000_000;
@@ -78,6 +78,8 @@ struct Simulation {
     reference: Loop,
     /// With the period in which it starts.
     running: Option<(Batch, i64)>,
+    /// From a job's start until its command can take effect.
+    delay_period_count: i64,
     /// The next setpoint takes effect, but its outcome stays unknown.
     loses_outcome: bool,
     /// The values that have been confirmed positively.
@@ -108,6 +110,7 @@ impl Simulation {
             actual,
             reference,
             running: None,
+            delay_period_count: DELAY_PERIOD_COUNT,
             loses_outcome: false,
             confirmed_values,
         }
@@ -125,13 +128,18 @@ impl Simulation {
 
     /// Row `index` has `1000 + index` kW.
     fn load_schedule(&mut self, interval_s: i64) {
+        self.load_rows(0, interval_s, 1000);
+    }
+
+    /// Row `index` starts `start_s + index * interval_s` after [`START_TIME`], and has `first_power_kw + index` kW.
+    fn load_rows(&mut self, start_s: i64, interval_s: i64, first_power_kw: i64) {
         let create_row = |index: i64| Row {
-            time: START_TIME + index * interval_s * 1_000_000_000,
-            values: CommandValues::from_iter([(1000 + index) as f32, 1000.0, RUN]),
+            time: START_TIME + (start_s + index * interval_s) * 1_000_000_000,
+            values: CommandValues::from_iter([(first_power_kw + index) as f32, 1000.0, RUN]),
         };
         let schedule = Schedule::new(vec![String::new(); 3], (0..200).map(create_row).collect()).unwrap();
         self.send_action(Action::LoadSchedule {
-            hash: Default::default(),
+            hash: ArtifactHash::compute(&schedule.encode()),
             utc: None,
             continuation: Continuation::Nothing,
         });
@@ -168,6 +176,12 @@ impl Simulation {
         self.fixture.advance_time(PERIOD_MS);
         self.actual.advance_period();
         self.reference.advance_period();
+        // The gateway reads the replicas' reports once a second.
+        if self.actual.period % PERIODS_PER_S == 0 {
+            let state = &self.actual.state;
+            let summary = state.schedule.as_ref().map(|schedule| (schedule.hash, state.is_schedule_superseded()));
+            self.fixture.station.store_schedule(0, summary);
+        }
         if let Some((batch, start_period)) = self.running.take_if(|(_, period)| *period <= self.actual.period) {
             match self.execute_job(&batch) {
                 Some(result) => self.fixture.station.finish_batch(&batch, &[result], self.fixture.now),
@@ -175,7 +189,7 @@ impl Simulation {
             }
         }
         if let Some(batch) = self.fixture.take_batches().pop() {
-            let earliest = self.actual.period + DELAY_PERIOD_COUNT;
+            let earliest = self.actual.period + self.delay_period_count;
             let start_period = batch.jobs[0].start_period.unwrap_or(earliest).max(earliest);
             self.running = Some((batch, start_period));
         }
@@ -240,6 +254,44 @@ fn a_setpoint_stays_without_a_gap_while_the_other_fields_follow_each_row() {
         let values = simulation.run_period();
         assert_eq!(values, simulation.reference.find_values().map(|[power, _, mode]| [power, 50.0, mode]));
     }
+}
+
+#[test]
+fn the_other_fields_follow_a_schedule_that_is_replaced_cleared_or_loaded_again() {
+    type Change = fn(&mut Simulation);
+    let cases: [(bool, Change, f32); 4] = [
+        (false, |simulation| simulation.load_rows(0, 900, 200), 200.0),
+        (false, |simulation| simulation.load_rows(4, 900, 200), 200.0),
+        (false, |simulation| simulation.send_action(Action::ClearSchedule), 0.0),
+        (true, |simulation| simulation.load_schedule(900), 1000.0),
+    ];
+    for (index, (is_superseded, change_schedule, expected_kw)) in cases.into_iter().enumerate() {
+        let mut simulation = Simulation::new(create_deployment());
+        simulation.load_schedule(900);
+        simulation.run_seconds(1);
+        if is_superseded {
+            simulation.dispatch_values([700.0, 0.0, RUN], None, None);
+        }
+        simulation.run_seconds(1);
+        simulation.send_setpoint(REACTIVE_SETPOINT, 50.0);
+        (0..=DELAY_PERIOD_COUNT).for_each(|_| _ = simulation.run_period());
+        change_schedule(&mut simulation);
+        simulation.run_seconds(2);
+        assert_eq!(simulation.run_seconds(30), [Some([expected_kw, 50.0, RUN])], "case {index}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the confirmed field has lapsed")]
+fn known_issue_a_confirmed_field_stays_between_rows_that_are_shorter_than_a_commands_delay() {
+    let mut simulation = Simulation::new(create_deployment());
+    simulation.delay_period_count = 3 * PERIODS_PER_S / 2;
+    simulation.load_schedule(1);
+    simulation.send_setpoint(REACTIVE_SETPOINT, 50.0);
+    simulation.run_seconds(3);
+    assert_eq!(simulation.confirmed_values, [50.0]);
+    let values = simulation.run_seconds(20);
+    assert!(values.iter().all(|it| it.is_some_and(|values| values[1] == 50.0)), "the confirmed field has lapsed");
 }
 
 #[test]

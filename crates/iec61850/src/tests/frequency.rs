@@ -1,9 +1,11 @@
 //! The frequency through phase jumps and faults, and in a closed loop with the reference controllers.
 
 use super::accuracy::{FREQUENCY, VOLTAGE_V, compute_balanced_sample, run_estimator};
+use super::create_site;
 use crate::estimator::{Estimator, Sample};
 use crate::subscriber::Fault;
 use quorumloop_controller::{ClosedLoop, PlantSettings, Registry};
+use quorumloop_gateway::ChannelLimits;
 use quorumloop_inverter::site::{Mode, channel, setpoint};
 use std::f64::consts::TAU;
 
@@ -50,6 +52,24 @@ fn a_step_beyond_a_trip_limit_shows_within_4_cycles() {
         let is_close =
             |values: &[_; 10]| matches!(values[FREQUENCY], Ok(value) if f64::abs(value - 60.0 - step_hz) < 0.002);
         assert!(results[480 + 4 * 80..].iter().all(is_close), "step_hz={step_hz}");
+    }
+}
+
+#[test]
+fn the_filter_neither_delays_nor_prolongs_an_excursion_beyond_a_trip_limit_within_1_hz() {
+    let parameters =
+        "\n[site.parameters]\noverfrequency_1_hz = 60.5\noverfrequency_2_hz = 60.7\nunderfrequency_1_hz = 59.3\n";
+    let (configuration, _) = create_site("droop", 1, |text| text + parameters).unwrap();
+    for (step_hz, limit_hz) in [(0.55, 60.5), (0.72, 60.7), (0.9, 60.5), (-0.75, 59.3), (2.0, 60.5)] {
+        let estimator = &mut Estimator::new(4800, 60.0, VOLTAGE_V);
+        estimator.tracker.trip_limits_hz = ChannelLimits::new(&configuration, 0).frequency_trip_limits_hz;
+        // The excursion lasts from sample 480 to sample 2880.
+        let results = run_estimator(estimator, 4800, |time_s| {
+            compute_balanced_sample(VOLTAGE_V, TAU * (60.0 * time_s + step_hz * (time_s - 0.1).clamp(0.0, 0.5)))
+        });
+        let is_beyond = |values: &[Result<f64, Fault>; 10]| (values[FREQUENCY].unwrap() - limit_hz) * step_hz > 0.0;
+        assert!(results[480 + 4 * 80..2880].iter().all(is_beyond), "step_hz={step_hz}");
+        assert!(!results[2880 + 4 * 80..].iter().any(is_beyond), "step_hz={step_hz}");
     }
 }
 

@@ -58,6 +58,8 @@ struct Probe {
     change: Option<f64>,
     /// From the write of the test value to the last read that has shown the safe value.
     write_lag: Option<Duration>,
+    /// The setpoint has read back its safe value since the power started.
+    has_reverted: bool,
 }
 
 impl Probe {
@@ -72,6 +74,8 @@ struct Proof {
     options: ProofOptions,
     /// Each with its table's index: what leaves the equipment as disarmed as it was found.
     final_writes: Vec<(usize, Setting)>,
+    /// Each probe has its step, which the batteries have permitted.
+    has_steps: bool,
     /// The proof has ended, and nothing may interrupt the restoration of the equipment.
     is_restoring: bool,
 }
@@ -134,7 +138,16 @@ impl Proof {
     /// Fails if the last reads show a limit or an alarm that control would obey.
     fn check_protection(&mut self) -> Result<()> {
         self.options.monitor.check_readings(self.tables.iter().map(|table| (&*table.group, &table.controls)))?;
-        self.check_current_limits()
+        if self.has_steps { self.check_current_limits() } else { Ok(()) }
+    }
+
+    /// Fails if the last reads show an open contact, which ends the power whatever the revert timers do.
+    fn check_connection(&self) -> Result<()> {
+        let mut models = self.tables.iter().flat_map(|table| table.controls.models.values());
+        match models.find_map(|model| find_open_contact(model)) {
+            Some((point, integer)) => bail!("the equipment has disconnected: {point} is {integer}"),
+            None => Ok(()),
+        }
     }
 
     async fn run_cycle(&mut self) -> Result<()> {
@@ -151,7 +164,7 @@ impl Proof {
     }
 
     /// Runs cycles until `check` succeeds, and gives its error after `timeout`.
-    async fn wait_until(&mut self, timeout: Duration, check: impl Fn(&Self) -> Result<()>) -> Result<()> {
+    async fn wait_until(&mut self, timeout: Duration, check: impl Fn(&mut Self) -> Result<()>) -> Result<()> {
         let deadline = Instant::now() + timeout;
         loop {
             self.run_cycle().await?;
@@ -206,7 +219,7 @@ impl Proof {
 
     /// Lets the timers expire at the safe values, as they do whenever a site stands by, and measures the noise.
     async fn measure_baselines(&mut self, duration: Duration) -> Result<()> {
-        let check_idle = |proof: &Self| {
+        let check_idle = |proof: &mut Self| {
             proof.probes.iter().filter(|probe| probe.function.is_absolute()).try_for_each(|probe| {
                 let Function { point, base, measurement_sign, safe_value, .. } = probe.function;
                 let measured = (proof.measure_change(probe)? * measurement_sign / base.abs()) as f32;
@@ -254,12 +267,16 @@ impl Proof {
                 self.write_values(true).await?;
             }
             self.run_cycle().await?;
+            if self.probes.iter().any(|probe| probe.change.is_some()) {
+                self.check_connection()?;
+            }
             for index in 0..self.probes.len() {
                 let (change, probe) = (self.measure_change(&self.probes[index])?, &mut self.probes[index]);
                 let (point, step) = (probe.function.point, f64::from(probe.step) * probe.function.base);
                 let read_back = point.decode_integer(self.tables[probe.table_index].controls.find_model(704)?);
                 if read_back == Some(probe.function.encode_setpoint(probe.function.safe_value, probe.scale_factor)?) {
                     probe.write_lag = Some(started_at.elapsed().min(LAG_MAX));
+                    probe.has_reverted |= probe.change.is_some();
                 }
                 let describe_change = || {
                     format!("a step of {step:.0} {} in {point} changes the measured power by {change:.0}", point.unit)
@@ -278,6 +295,8 @@ impl Proof {
                     );
                     rise_time = if probe.change.replace(change).is_none() { started_at.elapsed() } else { rise_time };
                 } else if probe.change.is_some_and(|held| change.abs() < held.abs() / 2.0) {
+                    // The equipment's own protection can end the power too, and that says nothing about the timer.
+                    ensure!(probe.has_reverted, "the power has ended although {point} still has the test value");
                     bail!(Disproof(format!(
                         "the power has ended while {point} was being written, so those writes do not restart its revert timer"
                     )));
@@ -297,9 +316,15 @@ impl Proof {
     fn check_reversion(&self) -> Result<()> {
         for probe in &self.probes {
             let (function, model) = (&probe.function, self.tables[probe.table_index].controls.find_model(704)?);
+            let shows_revert_value =
+                function.point.decode_integer(model) == function.revert_value.decode_integer(model);
+            // Some equipment disconnects once it has no power. Only its read-back then shows that the timer was the cause.
+            if !shows_revert_value {
+                self.check_connection()?;
+            }
             let has_reverted = match probe.change {
                 Some(change) => self.measure_change(probe)?.abs() < change.abs() / 3.0,
-                None => function.point.decode_integer(model) == function.revert_value.decode_integer(model),
+                None => shows_revert_value,
             };
             ensure!(
                 has_reverted,
@@ -323,7 +348,10 @@ impl Proof {
                 *step = if (function.safe_value + preferred).abs() > function.limit { -preferred } else { preferred };
             }
             match self.check_current_limits() {
-                Ok(()) => return Ok(()),
+                Ok(()) => {
+                    self.has_steps = true;
+                    return Ok(());
+                }
                 Err(error) => errors.push(error.to_string()),
             }
         }
@@ -331,9 +359,10 @@ impl Proof {
         bail!("{}", errors.join("; "))
     }
 
-    /// Writes to each switch the position that it has, so that a trip is not the first write to show a refusal.
-    async fn prove_switches(&mut self) -> Result<()> {
-        for (table_index, Table { connection, controls, .. }) in self.tables.iter_mut().enumerate() {
+    /// Returns the position of each switch that the proof does not move, with its table's index.
+    fn list_switch_positions(&self) -> Result<Vec<(usize, Setting)>> {
+        let mut positions = Vec::new();
+        for (table_index, Table { controls, .. }) in self.tables.iter().enumerate() {
             // The proof itself closes and opens the others.
             let is_untouched = |switch: &&Switch| !self.final_writes.contains(&(table_index, switch.opening));
             for switch in controls.switches.iter().filter(is_untouched) {
@@ -348,8 +377,17 @@ impl Proof {
                         setting.1
                     );
                 }
-                connection.write_arming_setting(setting).await.context("a trip could not be written")?;
+                positions.push((table_index, setting));
             }
+        }
+        Ok(positions)
+    }
+
+    /// Writes to each switch the position that it has, so that a trip is not the first write to show a refusal.
+    async fn prove_switches(&mut self) -> Result<()> {
+        for (table_index, setting) in self.list_switch_positions()? {
+            let connection = &mut self.tables[table_index].connection;
+            connection.write_arming_setting(setting).await.context("a trip could not be written")?;
         }
         Ok(())
     }
@@ -374,6 +412,7 @@ impl Proof {
                     threshold: 0.0,
                     change: None,
                     write_lag: None,
+                    has_reverted: false,
                 });
             }
         }
@@ -394,7 +433,8 @@ impl Proof {
 
     async fn prove_setpoints(&mut self) -> Result<()> {
         self.write_values(false).await?;
-        let check_values = |proof: &Self| proof.tables.iter().try_for_each(|table| table.controls.check_safe_values());
+        let check_values =
+            |proof: &mut Self| proof.tables.iter().try_for_each(|table| table.controls.check_safe_values());
         self.wait_until(get_stage_timeout(0), check_values).await?;
         let timeout_s = match self.set_revert_times(SHORT_TIMEOUT_S).await {
             Ok(timeout_s) => timeout_s,
@@ -406,6 +446,11 @@ impl Proof {
         for stage in 2..=CLOSING_STAGE - usize::from(!self.options.closes_switches) {
             self.arm_stage(stage).await?;
         }
+        if !self.has_steps {
+            self.wait_until(RESPONSE_TIMEOUT, Self::choose_steps).await?;
+            self.wait_until(RESPONSE_TIMEOUT, |proof| proof.list_switch_positions().map(drop)).await?;
+            self.prove_switches().await?;
+        }
         let expiry_time = Duration::from_secs(u64::from(timeout_s) + 1);
         let check_armed = |proof: &Self| {
             (0..CLOSING_STAGE)
@@ -415,7 +460,7 @@ impl Proof {
         self.measure_baselines(expiry_time).await?;
         check_armed(self)?;
         let rise_time = self.hold_power(timeout_s).await?;
-        self.wait_until(expiry_time + LAG_MAX + 2 * rise_time, Self::check_reversion).await?;
+        self.wait_until(expiry_time + LAG_MAX + 2 * rise_time, |proof| proof.check_reversion()).await?;
         check_armed(self)?;
         self.set_revert_times(u32::MAX).await.map(|_| ())
     }
@@ -426,7 +471,7 @@ impl Proof {
         // An unreadable model must hold back neither these writes nor the final ones.
         self.check_remote_control()?;
         let mut result = self.write_values(false).await;
-        let check_idle = |proof: &Self| {
+        let check_idle = |proof: &mut Self| {
             proof.probes.iter().try_for_each(|probe| {
                 ensure!(proof.measure_change(probe)?.abs() <= probe.threshold, "the power has not ended");
                 Ok(())
@@ -454,8 +499,14 @@ pub async fn prove_loop(
     options: ProofOptions,
     notes: &mut Vec<String>,
 ) -> Result<Vec<EquipmentRecord>> {
-    let mut proof =
-        Proof { tables: Vec::new(), probes: Vec::new(), options, final_writes: Vec::new(), is_restoring: false };
+    let mut proof = Proof {
+        tables: Vec::new(),
+        probes: Vec::new(),
+        options,
+        final_writes: Vec::new(),
+        has_steps: false,
+        is_restoring: false,
+    };
     for (group, record) in groups.iter().zip(&records) {
         let (mut connection, controls) = (Connection::new(group, loop_index, record), Controls::new(group, record)?);
         connection.open_connection().await?;
@@ -463,9 +514,13 @@ pub async fn prove_loop(
     }
     proof.read_equipment().await?;
     proof.create_probes()?;
-    proof.choose_steps()?;
     proof.check_protection()?;
-    proof.prove_switches().await?;
+    // A battery may report its current limits, and an inverter may connect, only once the other switches are closed.
+    let needs_closing = !proof.probes.is_empty() && proof.check_stage(CLOSING_STAGE).is_err();
+    if !needs_closing {
+        proof.choose_steps()?;
+        proof.prove_switches().await?;
+    }
     let has_setpoints = groups.iter().any(|group| !group.setpoints.is_empty());
     for (table, record) in proof.tables.iter_mut().zip(&mut records) {
         for point in std::mem::take(&mut record.heartbeats).into_iter().filter(|_| has_setpoints) {

@@ -247,3 +247,37 @@ fn charging_in_local_control_is_no_reversal() {
     simulation.get_equipment().set_integer("802.LocRemCtl", 0);
     simulation.wait_for_power(POWER_KW);
 }
+
+#[test]
+fn during_a_trip_for_a_dead_bus_arm_closes_only_a_batterys_contactor() {
+    let set_voltages = |equipment: &mut Equipment, voltage_v| {
+        for name in ["701.LLV", "701.LNV", "701.VL1", "701.VL2", "701.VL3"] {
+            equipment.set_integer(name, voltage_v);
+        }
+    };
+    for (name, open, voltage_v, mode, expected) in [
+        ("802.SetOp", DISCONNECT, 0, RUN, true),
+        ("802.SetOp", DISCONNECT, 0, TRIP, false),
+        ("802.SetOp", DISCONNECT, 120, RUN, false),
+        ("802.SetOp", CONNECT, 0, RUN, false),
+        ("715.OpCtl", 0, 0, RUN, false),
+    ] {
+        let table = match name {
+            "715.OpCtl" => create_table("").replace("\"802.SetOp\"", "\"715.OpCtl\"").replace("3 = 2 }", "3 = 0 }"),
+            _ => create_table(""),
+        };
+        let mut simulation = Simulation::start_at_power(&table);
+        simulation.get_equipment().set_integer(name, open);
+        set_voltages(&mut simulation.get_equipment(), voltage_v);
+        simulation.dispatch_power(POWER_KW, mode);
+        simulation.run_for(5.0);
+        simulation.take_powers_kw();
+        assert_eq!(simulation.arm_equipment().is_ok(), expected, "{name} = {open} at {voltage_v} V in mode {mode}");
+        set_voltages(&mut simulation.get_equipment(), 400);
+        simulation.run_for(10.0);
+        assert!(simulation.take_powers_kw().iter().all(|&power_kw| power_kw == 0.0));
+        if expected {
+            wait_for_return(&mut simulation);
+        }
+    }
+}

@@ -1,7 +1,7 @@
 //! What commissioning accepts, refuses and leaves behind.
 
 use super::equipment::{CONNECT, DISCONNECT, Equipment, Fault, ILLEGAL_ADDRESS, RevertTimer, STANDARD_MODELS};
-use super::{Simulation, create_table};
+use super::{Simulation, create_table, split_table};
 use crate::commissioning::proof::Disproof;
 use crate::test_support::create_groups;
 use std::time::Duration;
@@ -158,7 +158,9 @@ fn the_proof_starts_only_within_the_current_limits_and_towards_a_half_charge() {
 
 #[test]
 fn an_alarm_or_a_limit_that_starts_during_the_proof_ends_its_power_and_disproves_nothing() {
-    let cases: [(Behavior, f64, &str); 6] = [
+    let cases: [(Behavior, f64, &str); 8] = [
+        (|equipment| equipment.set_integer("701.ConnSt", 0), 0.2, "has disconnected: 701.ConnSt is 0"),
+        (|equipment| equipment.gain = 0.0, 0.2, "still has the test value"),
         (|equipment| _ = equipment.faults.insert(802, Fault::Exception(ILLEGAL_ADDRESS)), 2.2, "cannot read model 802"),
         (|equipment| equipment.set_integer("802.Evt1", 2), 0.2, "alarm"),
         (|equipment| equipment.set_integer("701.Alrm", 1 << 6), 0.2, "emergency stop"),
@@ -173,6 +175,8 @@ fn an_alarm_or_a_limit_that_starts_during_the_proof_ends_its_power_and_disproves
             while equipment.lock().get_power_kw() == 0.0 {
                 sleep(Duration::from_millis(10)).await;
             }
+            // The proof has read the power by then.
+            sleep(Duration::from_millis(100)).await;
             start_behavior(&mut equipment.lock());
             sleep(Duration::from_secs_f64(duration_max_s)).await;
             equipment.lock().get_power_kw()
@@ -213,4 +217,53 @@ fn only_equipment_that_behaves_wrongly_disproves_its_record() {
         let error = create_simulation(&create_table(""), configure).commission_equipment(false).unwrap_err();
         assert_eq!(error.is::<Disproof>(), expected, "{error:#}");
     }
+}
+
+#[test]
+fn a_disconnection_does_not_prove_a_revert_timer() {
+    let mut simulation = create_simulation(&create_table(""), |it| it.revert_timer = RevertTimer::Ineffective);
+    let equipment = simulation.equipment.clone();
+    simulation.runtime.spawn(async move {
+        while equipment.lock().get_power_kw() == 0.0 {
+            sleep(Duration::from_millis(10)).await;
+        }
+        // The proof holds the power for 4 s, and then waits for the timer.
+        sleep(Duration::from_secs(5)).await;
+        equipment.lock().set_integer("701.ConnSt", 0);
+    });
+    assert_refusal(&mut simulation, "has disconnected");
+}
+
+#[test]
+fn the_current_limits_of_an_open_battery_count_once_it_is_closed() {
+    for (limit_a, expected_kw) in [(2200, 125.0), (50, 0.0)] {
+        let mut simulation = create_simulation(&create_table(""), |equipment| {
+            ["802.AChaMax", "802.ADisChaMax"].iter().for_each(|name| equipment.set_integer(name, 0));
+            equipment.set_integer("802.SetOp", DISCONNECT);
+        });
+        let equipment = simulation.equipment.clone();
+        simulation.runtime.spawn(async move {
+            while equipment.lock().get_integer("802.SetOp") != CONNECT {
+                sleep(Duration::from_millis(10)).await;
+            }
+            sleep(Duration::from_secs(2)).await;
+            ["802.AChaMax", "802.ADisChaMax"].iter().for_each(|name| equipment.lock().set_integer(name, limit_a));
+        });
+        let result = simulation.commission_equipment(true);
+        assert_eq!(result.is_ok(), expected_kw != 0.0, "{result:?}");
+        assert_eq!(simulation.take_powers_kw().into_iter().map(f32::abs).fold(0.0, f32::max), expected_kw);
+        assert_eq!(simulation.get_equipment().get_integer("802.SetOp"), DISCONNECT);
+    }
+}
+
+#[test]
+fn an_inverter_that_connects_only_with_its_battery_is_proven_once_that_is_closed() {
+    let table = split_table(&create_table(""))
+        .replace("cooling = \"unused\"", "cooling = \"unused\"\nmode = { point = \"715.OpCtl\", values = { 3 = 0 } }");
+    let mut simulation = create_simulation(&table, |equipment| {
+        equipment.set_integer("802.SetOp", DISCONNECT);
+        equipment.set_integer("701.ConnSt", 0);
+    });
+    simulation.commission_equipment(true).unwrap();
+    assert_eq!(simulation.count_writes("715.OpCtl"), 1);
 }

@@ -74,6 +74,8 @@ pub enum Fault {
     Delay(Duration),
     Exception(u8),
     Zeros,
+    /// Each register behind the model's header is 0xFFFF.
+    Ones,
     /// Each write fails with this exception.
     WriteException(u8),
     /// Each write takes effect, and then the connection closes.
@@ -138,6 +140,10 @@ pub struct Equipment {
     pub opening_powers_kw: Vec<f32>,
     /// By port: the time for each response, instead of 1 ms.
     pub port_delays: BTreeMap<u16, Duration>,
+    /// A unit's id, and the time for which each of its requests occupies the bridge before [`BRIDGE_TIMEOUT`].
+    pub dead_unit: Option<(u8, Duration)>,
+    /// The bridge's serial line, which has one request at a time.
+    serial_line: Arc<tokio::sync::Mutex<()>>,
     /// The point and the integer of each accepted write.
     pub writes: Vec<(String, i128)>,
     /// After each request and each period.
@@ -224,6 +230,16 @@ async fn serve_connection(equipment: Arc<Mutex<Equipment>>, mut stream: DuplexSt
         let is_hidden = matches!((port, model_id), (INVERTER_PORT, 802) | (BATTERY_PORT, 701..=715));
         let fault = equipment.lock().faults.get(&model_id).copied().filter(|_| !is_hidden);
         let fault = fault.or((equipment.lock().busy_port == Some(port)).then_some(Fault::Exception(BUSY)));
+        let (dead_unit, serial_line) = {
+            let equipment = equipment.lock();
+            (equipment.dead_unit.filter(|&(unit_id, _)| unit_id == header[6]), equipment.serial_line.clone())
+        };
+        let line_guard = serial_line.lock().await;
+        if let Some((_, bridge_timeout)) = dead_unit {
+            sleep(bridge_timeout).await;
+        }
+        drop(line_guard);
+        let fault = dead_unit.map(|_| Fault::Exception(BRIDGE_TIMEOUT)).or(fault);
         match fault {
             Some(Fault::Silence) => continue,
             Some(Fault::ReadSilence) if request[0] == READ_FUNCTION => continue,
@@ -279,6 +295,8 @@ impl Equipment {
             advanced_at: Instant::now(),
             opening_powers_kw: Vec::new(),
             port_delays: BTreeMap::new(),
+            dead_unit: None,
+            serial_line: Arc::default(),
             writes: Vec::new(),
             powers_kw: vec![0.0],
             write_delay: Duration::ZERO,
@@ -563,9 +581,9 @@ impl Equipment {
                 {
                     view.has_zero_response = true;
                     registers.fill(0);
-                } else if fault == Some(Fault::Zeros) {
+                } else if matches!(fault, Some(Fault::Zeros | Fault::Ones)) {
                     let header_size = if self.model_ranges.values().any(|range| range.start == index) { 2 } else { 0 };
-                    registers[header_size..].fill(0);
+                    registers[header_size..].fill(if fault == Some(Fault::Ones) { u16::MAX } else { 0 });
                 } else {
                     self.update_view(index..index + count, view);
                 }

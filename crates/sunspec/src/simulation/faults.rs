@@ -3,7 +3,11 @@
 use super::equipment::{
     BATTERY_PORT, BRIDGE_TIMEOUT, DISCONNECT, Fault, ILLEGAL_ADDRESS, INVERTER_PORT, SERIAL_NUMBER, STANDARD_MODELS,
 };
-use super::{POWER_KW, RUN, Simulation, TOLERANCE_KW, TRIP, create_table, split_table};
+use super::{NodeTask, PERIOD, POWER_KW, RUN, Simulation, TOLERANCE_KW, TRIP, create_table, split_table};
+use crate::poller::Poller;
+use crate::sensor::GatewaySensor;
+use crate::test_support::create_groups;
+use std::sync::Arc;
 use std::time::Duration;
 
 const UNREADABLE_FAULTS: [Fault; 3] =
@@ -475,11 +479,7 @@ fn known_issue_the_latch_for_reversed_power_outlasts_the_loss_of_the_data_direct
 
 #[test]
 fn dead_units_do_not_fill_the_queue_of_a_bridge_whose_timeout_exceeds_timeout_ms() {
-    let second_table = "[[site.sunspec]]\naddresses = [\"127.0.0.1:5020\"]\nunit_ids = [2]\n\
-                        channels = { state_of_health = \"802.SoC\" }\n";
-    let mut simulation = Simulation::new(&(create_table("") + second_table), &STANDARD_MODELS);
-    simulation.get_equipment().connection_count_max = 8;
-    simulation.start_site();
+    let mut simulation = start_behind_shared_bridge();
     simulation.get_equipment().port_delays.insert(5020, Duration::from_secs(1));
     simulation.get_equipment().faults.extend(STANDARD_MODELS.map(|(id, _)| (id, Fault::Exception(BRIDGE_TIMEOUT))));
     simulation.run_for(15.0);
@@ -492,4 +492,80 @@ fn dead_units_do_not_fill_the_queue_of_a_bridge_whose_timeout_exceeds_timeout_ms
     simulation.get_equipment().faults.clear();
     simulation.dispatch_power(0.0, TRIP);
     simulation.wait_for_integer(7.0, "802.SetOp", DISCONNECT);
+}
+
+#[test]
+fn responses_of_0xffff_are_failed_reads_and_no_action_at_the_panel() {
+    for read_count_max in [125, 16] {
+        let mut simulation = Simulation::new(&create_table(""), &STANDARD_MODELS);
+        simulation.get_equipment().read_count_max = read_count_max;
+        simulation.start_site();
+        simulation.reach_power();
+        for delay_s in [0.02, 0.04, 0.2, 3.0] {
+            simulation.get_equipment().faults.insert(704, Fault::Ones);
+            simulation.run_for(delay_s);
+            simulation.get_equipment().faults.clear();
+            simulation.run_for(3.0);
+            simulation.wait_for_power(POWER_KW);
+        }
+    }
+}
+
+/// Returns an armed site whose address also has a second unit.
+fn start_behind_shared_bridge() -> Simulation {
+    let second_table = "[[site.sunspec]]\naddresses = [\"127.0.0.1:5020\"]\nunit_ids = [2]\n\
+                        channels = { state_of_health = \"802.SoC\" }\n";
+    let mut simulation = Simulation::new(&(create_table("") + second_table), &STANDARD_MODELS);
+    simulation.get_equipment().connection_count_max = 8;
+    simulation.start_site();
+    simulation
+}
+
+#[test]
+fn a_trip_does_not_wait_for_a_request_that_a_shared_bridge_has_dropped() {
+    for outage_s in [1.0, 2.5, 3.0, 5.0, 8.0, 13.0, 20.0, 33.0] {
+        let mut simulation = start_behind_shared_bridge();
+        simulation.reach_power();
+        simulation.get_equipment().faults.extend(STANDARD_MODELS.map(|(id, _)| (id, Fault::Silence)));
+        simulation.run_for(outage_s);
+        simulation.get_equipment().faults.clear();
+        simulation.dispatch_power(0.0, TRIP);
+        // The longest quiet time, `timeout_ms` and the delays of an opening.
+        simulation.wait_for_integer(4.0, "802.SetOp", DISCONNECT);
+    }
+}
+
+#[test]
+fn a_unit_that_is_dead_for_under_1_s_returns_to_its_power_without_a_ramp() {
+    let mut simulation = Simulation::start_at_power(&create_table(""));
+    for outage_s in [0.5, 0.6, 0.64, 0.7, 0.74, 0.8] {
+        simulation.get_equipment().port_delays.insert(5020, Duration::from_millis(50));
+        simulation.get_equipment().faults.extend(STANDARD_MODELS.map(|(id, _)| (id, Fault::Exception(BRIDGE_TIMEOUT))));
+        simulation.run_for(outage_s);
+        simulation.get_equipment().port_delays.clear();
+        simulation.get_equipment().faults.clear();
+        simulation.run_for(0.6);
+        let power_kw = simulation.get_equipment().get_power_kw();
+        assert!(power_kw >= POWER_KW - TOLERANCE_KW, "{power_kw} kW after an outage of {outage_s} s");
+        simulation.run_for(2.0);
+    }
+}
+
+/// A bridge serves one request at a time, so each probe of the dead unit holds back the reads of the healthy one.
+#[test]
+#[should_panic(expected = "the healthy unit has lost its power")]
+fn known_issue_a_dead_unit_does_not_interrupt_a_healthy_one_behind_a_slow_bridge() {
+    let mut simulation = Simulation::start_at_power(&create_table(""));
+    simulation.get_equipment().connection_count_max = 8;
+    let (group, sensor) =
+        (Arc::new(create_groups(&create_table("unit_ids = [2]")).1.remove(0)), &mut GatewaySensor::new(PERIOD));
+    let poller = Poller::new(sensor, &group, &simulation.records[0], &[0].into(), &simulation.limit_source);
+    let _task = simulation.runtime.block_on(async { NodeTask::start_cycles(poller, &group, &simulation.records[0]) });
+    simulation.get_equipment().dead_unit = Some((2, Duration::from_millis(300)));
+    simulation.run_for(30.0);
+    simulation.wait_for_power(POWER_KW);
+    simulation.take_powers_kw();
+    simulation.run_for(20.0);
+    let has_kept_power = simulation.take_powers_kw().iter().all(|&power_kw| power_kw >= POWER_KW - TOLERANCE_KW);
+    assert!(has_kept_power, "the healthy unit has lost its power");
 }

@@ -3,7 +3,7 @@
 use super::equipment::{DISCONNECT, STANDARD_MODELS};
 use super::{Simulation, TRIP, create_table};
 use crate::gateway::Gateway;
-use crate::records::{EquipmentFile, EquipmentRecord};
+use crate::records::{EquipmentFile, EquipmentRecord, IDENTITY_FIELDS, Identity};
 use anyhow::Result;
 
 /// Equipment of 1,000 kW with that `limit`.
@@ -91,4 +91,28 @@ fn a_record_that_includes_the_bytes_after_the_nul_still_matches() {
     simulation.records[0].identity.serial_number = "01A\\x17".into();
     simulation.restart_nodes();
     simulation.reach_power();
+}
+
+#[test]
+fn a_serial_number_with_one_character_per_register_is_whole() {
+    for (registers, expected) in [
+        ([0x0037, 0x0033, 0x0031], "731"),
+        ([0x3700, 0x3300, 0x3100], "731"),
+        ([0x3733, 0x3100, 0x0017], "731"),
+        ([0x3700, 0x4117, 0], "7"),
+        ([0, 0x0017, 0], ""),
+    ] {
+        let mut model = [0; 66];
+        model[IDENTITY_FIELDS[3].start.into()..][..3].copy_from_slice(&registers);
+        assert_eq!(Identity::decode_model(&model).serial_number, expected);
+    }
+}
+
+#[test]
+fn a_missing_record_does_not_block_a_change_that_leaves_the_node_running() {
+    let mut simulation = commission_rated_equipment();
+    simulation.records.clear();
+    check_edit(&simulation, "limit = 1000", "limit = 1000").into_iter().for_each(Result::unwrap);
+    let [_, node_result] = check_edit(&simulation, "limit = 1000", "limit = 900");
+    assert!(node_result.unwrap_err().to_string().contains("equipment.toml is missing or empty"));
 }

@@ -1,0 +1,13 @@
+# A serial number with one character per register was empty
+
+**Found by.** An independent test of the fixes to the gateways.
+
+**How it showed.** Commissioning refused it as an unknown identity. With the other byte order, only its first character would have been compared.
+
+**Cause.** Strings had come to end at their first NUL.
+
+**Fix.** A string whose first register has a character, and whose registers all leave the same byte 0, is decoded without its NULs.
+
+**Test.** `a_serial_number_with_one_character_per_register_is_whole`.
+
+**Cost.** None.
