@@ -24,6 +24,13 @@ def is_entry_of(entry: Event, request: Event) -> bool:
     return bool(entry["key"] == request["key"] and entry["action"].startswith(text))
 
 
+def is_repeated_switch(operation: Operation, operations: list[Operation]) -> bool:
+    """Each `set` and `deploy` has a new label, so only the repetition of a killed one can find its program in force."""
+    event = operation.event
+    earlier = (it for it in operations if it.event["time"] <= event["started_at"] and it.outcome not in NEVER_IN_FORCE)
+    return "label" in event and any(it.event.get("label") == event["label"] for it in earlier)
+
+
 def check_audit_log(record: Record, operations: defaultdict[int, list[Operation]]) -> None:
     for event in record.select_events("audit"):
         if event["status"] != 0:
@@ -60,6 +67,8 @@ def check_entry(record: Record, event: Event, entry: Event, operations: list[Ope
     if entry["action"].startswith("unrecorded command"):
         # The replicas know it only from a receipt, which has neither the key nor the kind.
         requests = [it for it in operations if entry["key"] in ("(unknown)", it.event["key"])]
+    if entry["action"] == "keep the program":
+        requests = [it for it in operations if entry["key"] == it.event["key"] and is_repeated_switch(it, operations)]
     if entry["result"] == "in_effect":
         # Steps that were then lost can have had a command that the client reports as cancelled.
         requests = [

@@ -10,7 +10,9 @@ from pathlib import Path
 
 import pytest
 
+from audit import check_entry
 from check import TIMING_RULES, check_run
+from commands import Operation
 from falsifications import FALSIFICATIONS, write_falsified_record
 from outputs import GAP, Output, check_restored_state
 from record import NEVER, Record
@@ -111,6 +113,19 @@ def test_a_state_from_after_the_backup_is_reported(changed_run: Future[Path]) ->
         values = [float(period - backup["states"]["0"][0] - offset) * (index == GAP) for index in range(16)]
         check_restored_state(record, 0, Output(period, period, restore["time"], values), restore, set())
         assert len(record.violations["restored state is not the backup's"]) == expected_count
+
+
+def test_only_a_repeated_switch_may_keep_the_program(changed_run: Future[Path]) -> None:
+    def create_switch(label: int, started_at: int, key: str = "operator") -> Operation:
+        event = {"action": "set", "key": key, "label": label, "started_at": started_at, "time": started_at + 1}
+        return Operation(event, "unconfirmed", None, started_at, NEVER, NEVER)
+
+    record, first = Record(changed_run.result(), ""), create_switch(1, 0)
+    entry = {"action": "keep the program", "key": "operator", "result": "in_effect", "period": 100}
+    cases = [(create_switch(1, 10), 0), (create_switch(2, 10), 1), (create_switch(1, 10, "other"), 2)]
+    for second, expected_count in [*cases, (create_switch(1, 200), 3)]:
+        check_entry(record, {"time": record.origin}, entry, [first, second])
+        assert len(record.violations["audit entry without a request"]) == expected_count
 
 
 def check_falsified_run(directory: Path, mutation: str) -> tuple[set[str], str]:

@@ -1,0 +1,9 @@
+# The load checker refused the audit entry `keep the program`
+
+- **Found by:** `test_changes_break_no_safety_rule`.
+- **How it showed:** "audit entry without a request".
+- **Cause:** The checker did not know the action. A repeated `set` or `deploy`, whose killed first run has taken effect, rightly sends it.
+- **Fix:** The checker accepts it only for such a repetition, by the same key and not before its start. Counting it as any switch would have let it
+  stand in for a missing entry.
+- **Test:** `test_only_a_repeated_switch_may_keep_the_program`.
+- **Cost:** None.
