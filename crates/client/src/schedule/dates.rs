@@ -56,7 +56,7 @@ struct Cell {
     has_decimal_form: bool,
     /// The time has the form `08:00-09:00`, whose offset may be the end of an interval.
     has_interval_form: bool,
-    /// A `T` precedes the time.
+    /// The time has a usual notation of an offset: `T08:00-09:00`, `08:00:00-09:00`, `08:00:00-09` or `08:00-0900`.
     is_iso_form: bool,
 }
 
@@ -83,11 +83,14 @@ impl Cell {
         let minute_digit_count =
             clock.chars().skip_while(|&letter| letter != ':').skip(1).take_while(char::is_ascii_digit).count();
         ensure!(!has_decimal_form || minute_digit_count == 2, DECIMAL_HOURS_ERROR);
-        let is_interval = |(start, end): (&str, &str)| {
-            start.matches(':').count() == end.matches(':').count()
-                && !start.to_uppercase().trim_end().ends_with(['C', 'T', 'Z'])
+        let is_interval = |(start, _): (&str, &str)| !start.to_uppercase().trim_end().ends_with(['C', 'T', 'Z']);
+        let has_offset_notation = |(start, end): (&str, &str)| {
+            matches!(
+                (start.matches(':').count(), end.matches(':').count(), end.trim().len()),
+                (2, 0..=1, _) | (_, 0, 4)
+            )
         };
-        let is_iso_form = date.ends_with(['T', 't']);
+        let is_iso_form = date.ends_with(['T', 't']) || clock.split_once('-').is_some_and(has_offset_notation);
         let has_interval_form = !clock.contains('[') && clock.split_once('-').is_some_and(is_interval);
         let split_meridiem =
             |&(prefix, suffix)| Some((date.trim_end().strip_suffix::<&str>(prefix)?, format!("{clock} {suffix}")));
@@ -206,7 +209,11 @@ fn check_intervals(cells: &[Cell], date_times: &[DateTime], zone: Option<&TimeZo
         });
     // West of Greenwich, every zone is a multiple of 30 minutes.
     let has_iso_offsets = rows.iter().all(|&(index, _, offset)| cells[index].is_iso_form && offset % 1800 == 0);
-    if is_of_zone || is_one_zone && (has_repeated_offset || has_end_before_start || has_iso_offsets) {
+    // The ends of a day's intervals differ, as a zone's offsets do on only 2 days of a year.
+    let has_change_within_day =
+        rows.windows(2).any(|pair| pair[0].1.date() == pair[1].1.date() && pair[0].2 != pair[1].2);
+    let has_usual_offsets = has_iso_offsets && !has_change_within_day;
+    if is_of_zone || is_one_zone && (has_repeated_offset || has_end_before_start || has_usual_offsets) {
         return Ok(());
     }
     let text = "the time can be an interval, or have an offset; give only the start of an interval, or write the offset as in \
