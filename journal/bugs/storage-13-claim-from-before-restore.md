@@ -5,5 +5,5 @@
   same.
 - **Cause:** A claim counted whatever its restore id.
 - **Fix:** The request has the restore id. A replica whose own file is from before the restore asks for no claim at all.
-- **Test:** `restored_replicas_start_beside_one_that_has_missed_the_restore`.
+- **Test:** `restored_replicas_start_beside_one_that_has_missed_the_restore` and `a_false_claim_of_a_state_stops_no_restored_loop`.
 - **Cost:** None.

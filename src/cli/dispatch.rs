@@ -5,7 +5,7 @@ use super::dispatch_output::{describe_request, print_results};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use quorumloop_client::dispatch::{
-    Activation, Command, DEFAULT_DELAY, DispatchReport, LoopClocks, Request, RunningController, Sequence,
+    Activation, Command, DEFAULT_DELAY, DispatchReport, LoopClocks, Outcome, Request, RunningController, Sequence,
     dispatch_delayed_commands,
 };
 use quorumloop_client::fleet::Recipient;
@@ -187,6 +187,12 @@ impl Targets {
     }
 }
 
+/// True if no loop has got the request of `report`, and the unconfirmed file of `part` has turned out to be outdated.
+fn is_withheld_for_names(part: &RunningPart, report: &DispatchReport) -> bool {
+    let is_unsent = report.results.iter().all(|result| matches!(result.outcome, Outcome::Unreachable { .. }));
+    part.configuration.has_unconfirmed_names && is_unsent && report.clocks.describe_outdated_file().is_some()
+}
+
 impl RequestArguments {
     /// Sends the result of `create_request` to each addressed loop, prints the outcomes, and returns the exit status.
     pub fn send_request(
@@ -214,14 +220,31 @@ impl RequestArguments {
                 )
             });
         }
-        let (parts, key) = self.operator.read_running_files(registry)?;
-        let mut jobs = Vec::new();
-        for (part, loops) in self.targets.select_parts(&parts)? {
-            jobs.push((part, create_request(&part.configuration, &loops, None)?, loops));
+        let mut may_repeat = true;
+        loop {
+            let (parts, key) = self.read_running_parts(registry)?;
+            let mut jobs = Vec::new();
+            for (part, loops) in self.targets.select_parts(&parts)? {
+                jobs.push((part, create_request(&part.configuration, &loops, None)?, loops));
+            }
+            let results = map_in_parallel(&jobs, jobs.len(), |(part, request, loops)| {
+                send_request(&part.configuration, &key, loops, request, None)
+            });
+            // The replicas answer by now, so they can tell which loops have the names.
+            let is_withheld = matches!(&results[..], [Ok(report)] if is_withheld_for_names(&parts[0], report));
+            if is_withheld && std::mem::take(&mut may_repeat) {
+                continue;
+            }
+            return self.print_part_reports(&jobs, results);
         }
-        let results = map_in_parallel(&jobs, jobs.len(), |(part, request, loops)| {
-            send_request(&part.configuration, &key, loops, request, None)
-        });
+    }
+
+    /// Prints the outcome of each of `jobs`, and returns the exit status.
+    fn print_part_reports(
+        &self,
+        jobs: &[(&RunningPart, Request, Vec<LoopId>)],
+        results: Vec<Result<DispatchReport>>,
+    ) -> Result<ExitCode> {
         let (mut reports, mut errors, mut is_confirmed) = (Vec::new(), Vec::new(), true);
         for ((RunningPart { configuration, source, .. }, _, loops), report) in jobs.iter().zip(results) {
             let report = report?;
@@ -237,9 +260,18 @@ impl RequestArguments {
         Ok(if is_confirmed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 
+    fn read_running_parts(&self, registry: &Registry) -> Result<(Vec<RunningPart>, SecretKey)> {
+        let (mut parts, key) = self.operator.read_running_files(registry)?;
+        let has_names = !self.targets.loops.is_empty() || !self.targets.sites.is_empty();
+        for part in &mut parts {
+            part.configuration.has_unconfirmed_names = has_names && part.source == ConfigurationSource::UnconfirmedFile;
+        }
+        Ok((parts, key))
+    }
+
     /// Returns the configuration that the addressed loops run, the key, and those loops.
     pub fn read_targets(&self, registry: &Registry) -> Result<(Configuration, SecretKey, Vec<LoopId>)> {
-        let (parts, key) = self.operator.read_running_files(registry)?;
+        let (parts, key) = self.read_running_parts(registry)?;
         match &self.targets.select_parts(&parts)?[..] {
             [(part, loops)] => Ok((part.configuration.clone(), key, loops.clone())),
             _ => {

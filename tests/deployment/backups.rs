@@ -333,3 +333,17 @@ fn a_restore_whose_file_is_too_large_for_running_nodes_takes_effect_at_their_res
     site.start_all_nodes();
     site.check_restored_loops(&[100.0, 200.0]);
 }
+
+#[test]
+fn a_false_claim_of_a_state_stops_no_restored_loop() {
+    let mut site = Site::create_with_backup();
+    site.start_liar(
+        |name, _| if name == "stored_loops" { json!({ "Ok": [0, 1] }) } else { json!({ "Err": "unknown" }) },
+    );
+    let correct_names = &NODE_NAMES[..5];
+    correct_names.iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    site.run_command("restore backup", 0);
+    correct_names.iter().for_each(|name| site.start_node(name));
+    wait_until("the reset", || site.create_command("reset --all").output().unwrap().status.success());
+    wait_until("the restored state is applied", || site.scrape_setpoint("1", "power_max") == Some(200.0));
+}

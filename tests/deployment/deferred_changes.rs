@@ -31,6 +31,20 @@ fn a_trip_reaches_replicas_whose_running_file_exceeds_one_response() {
 }
 
 #[test]
+fn a_loop_returns_tripped_once_its_actuator_node_has_run_the_deferred_removal() {
+    let mut site = Site::install_hosts(2);
+    site.command_loop("site0/0,site0/1", 700, 1);
+    site.edit_configuration("loop_count = 2", "loop_count = 1");
+    site.run_command("apply --defer --allow-removal", 0);
+    site.stop_node("actuator0", Signal::TERM);
+    site.start_hosts(&["actuator0"]);
+    site.edit_configuration("loop_count = 1", "loop_count = 2");
+    site.run_command("apply --allow-restart", 0);
+    wait_until("the trip of the returning loop", || site.fetch_operator_trips().len() == 1);
+    assert_eq!(site.fetch_loop_commands(["site0/0"]), [Some([700.0, 1.0])]);
+}
+
+#[test]
 fn undoing_a_deferred_removal_keeps_the_command_also_beside_a_stopped_replica() {
     let mut site = Site::install_hosts(2);
     site.command_loop("site0/0,site0/1", 700, 1);
@@ -64,6 +78,21 @@ fn an_edit_after_a_deferred_change_keeps_its_renames_and_asks_again_for_its_remo
     site.run_command("apply --allow-removal", 0);
     assert_eq!(site.read_configuration().find_loop("site0/a").unwrap(), 0);
     assert_eq!(site.fetch_operator_trips(), [0]);
+}
+
+#[test]
+fn a_rename_replaces_a_deferred_removal_and_is_refused_after_an_activated_one() {
+    let site = Site::install_hosts(2);
+    site.run_command("trip --loop site0/1", 0);
+    site.edit_configuration("loop_count = 2", "loops = ['0', 'west']");
+    site.run_command("apply --defer --allow-removal", 0);
+    for _ in 0..2 {
+        site.run_command("apply --rename site0/1=west", 0);
+    }
+    assert_eq!(site.read_configuration().find_loop("site0/west").unwrap(), 1);
+    assert_eq!(site.fetch_operator_trips(), [1]);
+    site.apply_live("'west'", "'east'", "--allow-removal");
+    assert!(site.run_command("apply --rename site0/west=east", 2).contains("cannot rename site0/west"));
 }
 
 #[test]

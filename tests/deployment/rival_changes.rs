@@ -97,6 +97,24 @@ fn neither_apply_nor_backup_brings_back_a_key_that_a_reload_has_revoked() {
 }
 
 #[test]
+fn the_first_apply_takes_a_new_key_but_none_that_a_reload_has_revoked() {
+    let site = Site::new(1);
+    site.run_command("key add alice --actions trip", 0);
+    let mut site = site.start_installed_hosts();
+    let earlier_text = site.read_file("quorumloop.toml");
+    site.run_command("key revoke alice", 0);
+    site.reload_copied_file();
+    site.stop_all_nodes(Signal::TERM);
+    site.start_hosts(&crate::NODE_NAMES);
+    site.wait_for_recovery();
+    fs::write(site.get_path("quorumloop.toml"), earlier_text.replace("loop_count = 1", "loop_count = 2")).unwrap();
+    assert!(site.run_command("apply", 2).contains("the key alice has been revoked"));
+    fs::copy(site.get_path(HOST_FILE), site.get_path("quorumloop.toml")).unwrap();
+    site.run_command("key add bob --actions trip", 0);
+    site.run_command("apply", 0);
+}
+
+#[test]
 fn the_actuator_node_of_a_removed_site_returns_tripped_under_another_site_name() {
     let mut site = Site::install_hosts(1);
     let table = site.create_second_site();

@@ -5,6 +5,7 @@ use crate::{NODE_NAMES, Site, wait_until};
 use rustix::process::Signal;
 use serde_json::json;
 use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock, mpsc};
 
 #[test]
@@ -16,6 +17,66 @@ fn with_an_outdated_file_a_trip_goes_to_the_loop_that_has_the_name_now() {
     site.apply_live("'b'", "'a'", "--rename site0/b=a");
     site.run_command(&format!("trip --config {HOST_FILE} --loop site0/a"), 0);
     wait_until("the trip of loop 1", || site.wait_for_recovery()["tripped_loops"] == json!([1]));
+}
+
+#[test]
+fn an_outdated_file_trips_no_other_loop_if_the_replicas_miss_the_comparison() {
+    let site = Site::new(2);
+    site.edit_configuration("loop_count = 2", "loops = ['a', 'b']");
+    let site = site.start_installed_hosts();
+    let (accepts_comparison, recovers) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(false)));
+    let proxy_recovers = recovers.clone();
+    site.start_proxies(move |request| {
+        let is_comparison = String::from_utf8_lossy(&request.bytes).contains("running_configuration");
+        if is_comparison && !accepts_comparison.load(Ordering::SeqCst) {
+            return Err(std::io::ErrorKind::ConnectionReset.into());
+        }
+        accepts_comparison.fetch_or(proxy_recovers.load(Ordering::SeqCst), Ordering::SeqCst);
+        request.forward_to_replica()
+    });
+    site.apply_live("'a'", "'c'", "--rename site0/a=c");
+    site.apply_live("'b'", "'a'", "--rename site0/b=a");
+    let output = site.run_command("trip --config proxied.toml --loop site0/a", 1);
+    assert!(output.contains("is outdated") && !output.contains("took effect"), "{output}");
+    recovers.store(true, Ordering::SeqCst);
+    site.run_command("trip --config proxied.toml --loop site0/a", 0);
+    wait_until("the trip of loop 1 alone", || site.wait_for_recovery()["tripped_loops"] == json!([1]));
+}
+
+#[test]
+fn a_trip_is_confirmed_with_an_outdated_file_that_has_former_addresses_of_two_replicas() {
+    let site = Site::install_hosts(1);
+    let mut text = site.read_file("quorumloop.toml");
+    site.apply_live("recording_budget_mib = 1024", "recording_budget_mib = 512", "");
+    for host in [1, 2] {
+        text = text.replace(&format!("{}.{host}:", site.subnet), &format!("{}.{}:", site.subnet, host + 20));
+    }
+    fs::write(site.get_path("former.toml"), text).unwrap();
+    // On a loaded host, a replica can answer too late at its present address.
+    let mut command = site.create_command("trip --all --config former.toml");
+    wait_until("a confirmed trip", || command.output().unwrap().status.success());
+}
+
+#[test]
+fn no_edit_blocks_a_trip_if_each_host_has_a_file_of_its_own() {
+    let mut site = Site::new(2);
+    let text = site.read_file("quorumloop.toml");
+    for (index, name) in NODE_NAMES.into_iter().enumerate() {
+        let settings = format!("\ncheckpoint_interval_ms = {}\ncluster_id", 1000 + index);
+        fs::write(site.get_path(HOST_FILE), format!("# {name}\n{}", text.replacen("\ncluster_id", &settings, 1)))
+            .unwrap();
+        site.start_hosts(&[name]);
+    }
+    wait_until("the loops take a trip", || site.create_command("trip --all").output().unwrap().status.success());
+    for (old, new) in [
+        ("loop_count = 2", "loops = ['1']"),
+        ("period_us = 20000", "period_us = 25000"),
+        ("\ncluster_id", "\nunknown_key = 1\ncluster_id"),
+    ] {
+        fs::write(site.get_path("quorumloop.toml"), text.replacen(old, new, 1)).unwrap();
+        let loops = site.read_json_output("trip --all --json")["loops"].take();
+        assert_eq!(loops.as_array().map(Vec::len), Some(2), "{new}: {loops}");
+    }
 }
 
 #[test]

@@ -323,7 +323,13 @@ impl Session {
         check_response_size(response.loops.len(), deliveries.len())?;
         let states = Vec::from_iter(response.loops.into_iter().map(|view| view.and_then(EncodedView::decode)));
         let mut progress = self.progress.lock();
+        let is_file_outdated = response.clock.generation > self.configuration.plan.generation;
         progress.clocks.responses.insert(node_id, Ok((response.clock, sent_at..now)));
+        // Without a state nothing is signed, so no command reaches a loop that has lost the selected name.
+        anyhow::ensure!(
+            !(is_file_outdated && self.configuration.has_unconfirmed_names),
+            "it runs a later generation, in which the names may be those of other loops"
+        );
         for (&(index, replica), state) in deliveries.iter().zip(states) {
             progress.trackers[index].store_state(replica, state, now);
             progress.trackers[index].note_request_duration(now - sent_at);

@@ -2,13 +2,13 @@
 
 use super::options::ApplyOptions;
 use super::survey::Survey;
-use crate::Configuration;
 use crate::configuration::file::RootTable;
 use crate::configuration::plan::Plan;
 use crate::configuration::read_text;
 use crate::configuration::revision::RevisionOptions;
 use crate::configuration::sites::SiteRequest;
 use crate::configuration::stored::AppliedFile;
+use crate::{Configuration, NodeKind};
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_controller::Registry;
 use quorumloop_engine::{LoopName, Shard};
@@ -65,6 +65,28 @@ pub fn select_running_base(deferred: &Plan, running: &Plan, holder_names: &BTree
     let is_restore = deferred.get_restore_id() != running.get_restore_id();
     (has_not_run && !is_restore && has_same_members(running, deferred))
         .then(|| supersede_plan(running.clone(), deferred))
+}
+
+/// True if `options` gives a loop of `running` another name than `deferred` does, so that it asks for another change.
+pub fn has_other_renames(options: &RevisionOptions, deferred: &Plan, running: &Plan) -> bool {
+    let deferred_sites = deferred.list_sites();
+    running.list_sites().get_names().any(|(loop_id, name)| {
+        let deferred_name = deferred_sites.find_name(loop_id).map(|it| it.name);
+        options.renames.get(&name.to_string()).is_some_and(|new_name| Some(&**new_name) != deferred_name)
+    })
+}
+
+/// True if an actuator node already runs `deferred`, and has so given up a loop of `running`. That loop must return tripped.
+pub fn has_removed_loop(deferred: &Plan, running: &Plan, survey: &Survey) -> bool {
+    let views = survey.views.iter().filter(|view| view.node.kind == NodeKind::Actuator);
+    let restarted_views = views.filter(|view| view.find_running_generation() > Some(running.generation));
+    let node_ids = BTreeSet::from_iter(restarted_views.filter_map(|view| running.node_ids.get(&view.node.name)));
+    let devices = running.descriptors.iter().flat_map(|descriptor| &descriptor.shard.devices);
+    let devices = devices.filter(|device| device.get_nodes().any(|node_id| node_ids.contains(&node_id)));
+    let (running_sites, deferred_sites) = (running.list_sites(), deferred.list_sites());
+    let is_removed =
+        |loop_id| running_sites.find_name(loop_id).is_some() && deferred_sites.find_name(loop_id).is_none();
+    devices.flat_map(|device| device.loops.clone()).any(is_removed)
 }
 
 /// Returns `options`, whose renames start at the names of `deferred`, for a change from `running`. A loop that `deferred` has
@@ -143,7 +165,9 @@ pub fn remove_applied_renames(options: &RevisionOptions, base: &Plan, source_has
     let (mut options, sites) = (options.clone(), base.list_sites());
     options.renames.retain(|former_name, name| {
         let site_id = former_name.rsplit_once('/').map_or("", |(site_id, _)| site_id);
-        source_hash != base.source_hash || sites.find_loop(LoopName::new(site_id, name)).is_none()
+        // A loop that `base` has removed was not renamed, even if an added one has the new name.
+        let is_removed = base.removed_names.as_ref().is_some_and(|names| names.contains(former_name));
+        source_hash != base.source_hash || is_removed || sites.find_loop(LoopName::new(site_id, name)).is_none()
     });
     options
 }

@@ -1,5 +1,6 @@
 //! Compares the file of an `apply` with what has been edited only on the hosts, and taken at a start or a reload.
 
+use super::survey::Survey;
 use crate::configuration::file::RootTable;
 use crate::configuration::list_examples;
 use crate::configuration::parameters::{hash_parameters, list_loop_parameters};
@@ -57,15 +58,21 @@ pub fn has_reloaded_settings(base_texts: &[&str], text: &str) -> Result<bool> {
     Ok(others.any(|other| !file.has_same_reloadable_settings(&other)))
 }
 
-/// Refuses a table `[[operator]]` that `base` has signed, and that 2 replicas have since revoked or changed at a reload.
-pub fn check_revoked_keys(base_texts: &[&str], base: &Plan, table: &RootTable, source_hash: u64) -> Result<()> {
+/// Refuses a table `[[operator]]` that `base` has signed or the replicas have had, and that 2 replicas have since revoked or changed at a reload.
+pub fn check_revoked_keys(
+    base_texts: &[&str],
+    (base, survey): (&Plan, &Survey),
+    table: &RootTable,
+    source_hash: u64,
+) -> Result<()> {
     let host_tables = Vec::from_iter(base_texts.iter().filter_map(|text| RootTable::parse_text(text).ok()));
     for operator in &table.operator {
-        let is_signed =
-            source_hash == base.source_hash || base.lineage.operator_hashes.contains(&operator.compute_hash());
+        let hash = operator.compute_hash();
+        let is_signed = source_hash == base.source_hash || base.lineage.operator_hashes.contains(&hash);
+        let is_known = is_signed || survey.count_revocations(hash) >= WEAK_QUORUM_SIZE;
         let revoking_count = host_tables.iter().filter(|host_table| !host_table.operator.contains(operator)).count();
         ensure!(
-            !is_signed || revoking_count < WEAK_QUORUM_SIZE,
+            !is_known || revoking_count < WEAK_QUORUM_SIZE,
             "the key {} has been revoked or changed on the replicas' hosts, and this file would make it valid again. Make the \
              same edit in the file, or pass --supersede",
             operator.name.escape_debug()

@@ -1,5 +1,6 @@
 //! The management requests of `quorumloop apply`, and a node's answers to them.
 
+use super::revoked_keys::update_revoked_keys;
 use crate::configuration::file::RootTable;
 use crate::configuration::plan::{Plan, SignatureScope};
 use crate::configuration::stored::{AppliedFile, is_same_directory};
@@ -57,6 +58,9 @@ pub struct GenerationReport {
     /// For each shard with a replacement, of which the replica is or was a member.
     #[serde(default)]
     pub acknowledgements: BTreeMap<ShardId, Acknowledgement>,
+    /// See [`update_revoked_keys`].
+    #[serde(default)]
+    pub revoked_keys: Vec<u64>,
 }
 
 impl GenerationReport {
@@ -220,6 +224,7 @@ pub struct ConfigurationStore {
     newest: Mutex<Option<Arc<AppliedFile>>>,
     /// Held from the check of a file until it is on the disk.
     write_lock: Mutex<()>,
+    revoked_keys: Mutex<Vec<u64>>,
     /// The hash of each file that is being uploaded, and its bytes so far.
     uploads: Mutex<VecDeque<(u64, Vec<u8>)>>,
 }
@@ -234,6 +239,7 @@ impl ConfigurationStore {
             cluster_id: configuration.cluster.id,
             newest: Mutex::default(),
             write_lock: Mutex::default(),
+            revoked_keys: Mutex::default(),
             uploads: Mutex::default(),
         }
     }
@@ -245,10 +251,13 @@ impl ConfigurationStore {
         let newest = self.newest.lock().clone();
         newest.as_deref().into_iter().chain(&stored).try_for_each(|other| file.check_succession(other))?;
         *self.newest.lock() = Some(file.clone());
-        match file.is_in_directory(&self.data_directory) {
-            true => Ok(()),
-            false => file.write_to_directory(&self.data_directory),
+        // This is first, so that a crash loses no revocation. A failure must not keep the revoked key in the stored file.
+        let result = update_revoked_keys(&self.data_directory, stored.as_ref(), &file);
+        if !file.is_in_directory(&self.data_directory) {
+            file.write_to_directory(&self.data_directory)?;
         }
+        *self.revoked_keys.lock() = result?;
+        Ok(())
     }
 
     /// True if the node has a later generation than `plan`.
@@ -401,6 +410,7 @@ impl ConfigurationStore {
             let acknowledgements = shards.filter_map(|it| Some((it.id, own_node.find_acknowledgement(it.id)?)));
             Ok(GenerationReport {
                 acknowledgements: acknowledgements.collect(),
+                revoked_keys: store.revoked_keys.lock().clone(),
                 generation,
                 digest,
                 settled_shards: settled_shards.collect(),

@@ -6,6 +6,7 @@ mod activation;
 mod backup;
 mod base;
 mod catch_up;
+mod common_settings;
 mod distribution;
 mod downloads;
 mod host_edits;
@@ -16,6 +17,7 @@ mod options;
 mod replica_list;
 mod restore;
 mod restored_programs;
+mod revoked_keys;
 mod running;
 mod summary;
 mod survey;
@@ -332,7 +334,10 @@ fn apply_revision(
     // A generation that the nodes have only stored has no effect yet, so an edit starts from the one that they run.
     let running = survey.download_earlier_file(stored_base.generation);
     let is_edited = source_hash != stored_base.source_hash || program != *stored_base.get_program();
-    let replaced = running.as_ref().filter(|_| is_edited && backup.is_none());
+    let has_other_renames = |running: &Plan| base::has_other_renames(&options.revision, stored_base, running);
+    let replaced =
+        running.as_ref().filter(|(file, _)| (is_edited || has_other_renames(&file.plan)) && backup.is_none());
+    let replaced = replaced.filter(|(file, _)| !base::has_removed_loop(stored_base, &file.plan, survey));
     let running_base = replaced.and_then(|(file, names)| base::select_running_base(stored_base, &file.plan, names));
     let base = running_base.as_ref().unwrap_or(stored_base);
     let revision_options = &match &running_base {
@@ -417,7 +422,7 @@ fn apply_revision(
     let has_replacements = report_replacements(configuration, table, output)?;
     if !options.supersedes && !is_repetition {
         host_edits::check_host_edits(stored_texts, stored_base, &plan, table)?;
-        host_edits::check_revoked_keys(base_texts, stored_base, table, source_hash)?;
+        host_edits::check_revoked_keys(base_texts, (stored_base, survey), table, source_hash)?;
     }
 
     let removed_loops = list_examples(summary::list_missing_loops(base, &plan).into_iter());

@@ -1,22 +1,23 @@
 //! Lets an operator command the loops while the file differs from what the replicas run: it may be outdated, have an edit that
 //! awaits `apply`, or be a generation ahead of some or all of the shards.
 
+use super::common_settings::merge_texts;
 use super::replica_list::ReplicaList;
 use super::survey::{download_text, send_node_request};
 use crate::configuration::read_text;
 use crate::management::{Handlers, Request};
-use crate::{Configuration, FileParameters, NodeConfiguration, RunningController};
+use crate::{Configuration, FileParameters, NodeConfiguration, NodeKind, RunningController};
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
 use quorumloop_controller::Registry;
 use quorumloop_engine::hash_state;
-use quorumloop_wire::{ClusterId, LoopId, NodeId, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{ClusterId, LoopId, NodeId, QUORUM_SIZE, WEAK_QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::channel;
+use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
 /// How long the shards that have answered wait for the others.
@@ -27,8 +28,8 @@ struct RunningRequest;
 
 impl Request for RunningRequest {
     const NAME: &'static str = "running_configuration";
-    /// The first is from [`hash_command_settings`].
-    type Response = (u64, RunningController);
+    /// The result of [`hash_command_settings`], the controller, and the generation of the file.
+    type Response = (u64, RunningController, u32);
 }
 
 /// Asks for the defaults of the configured controller, which a fleet's workstation does not load.
@@ -43,6 +44,9 @@ impl Request for DefaultsRequest {
 
 /// The members of a shard, as the operator's file lists them.
 type ReplicaGroup = Vec<NodeConfiguration>;
+
+/// A controller and a generation, and the groups that run them.
+type GroupAnswer = (RunningController, u32, Vec<ReplicaGroup>);
 
 /// Covers what selects a command's loops and replicas, and what its signature is bound to. Addresses may differ between hosts.
 fn hash_command_settings(configuration: &Configuration) -> u64 {
@@ -66,8 +70,22 @@ pub fn add_running_handler(handlers: &mut Handlers, configuration: Arc<Mutex<Arc
     });
     handlers.add_handler(move |RunningRequest| {
         let running = configuration.lock().clone();
-        Ok((hash_command_settings(&running), RunningController::new(&running.cluster)))
+        Ok((hash_command_settings(&running), RunningController::new(&running.cluster), running.plan.generation))
     });
+}
+
+/// Calls `fetch_answer` for each of `replicas` at once. The results are in the order of their arrival.
+fn start_requests<T: Send + 'static>(
+    replicas: impl IntoIterator<Item = NodeConfiguration>,
+    fetch_answer: impl Fn(&NodeConfiguration) -> Result<T> + Send + Sync + 'static,
+) -> Result<Receiver<Result<T>>> {
+    let (fetch_answer, (sender, results)) = (Arc::new(fetch_answer), channel());
+    for replica in replicas {
+        // These threads are not joined, so that a replica which does not answer costs no time.
+        let (fetch_answer, sender) = (fetch_answer.clone(), sender.clone());
+        std::thread::Builder::new().spawn(move || _ = sender.send(fetch_answer(&replica)))?;
+    }
+    Ok(results)
 }
 
 /// Calls `fetch_answer` for each of `replicas` at once, and returns the first answer that 2 of them give, so that of a correct one.
@@ -75,15 +93,8 @@ pub fn fetch_confirmed_answer<T: PartialEq + Send + 'static>(
     replicas: impl IntoIterator<Item = NodeConfiguration>,
     fetch_answer: impl Fn(&NodeConfiguration) -> Result<T> + Send + Sync + 'static,
 ) -> Result<T> {
-    let (fetch_answer, (sender, results)) = (Arc::new(fetch_answer), channel());
-    for replica in replicas {
-        // These threads are not joined, so that a replica which does not answer costs no time.
-        let (fetch_answer, sender) = (fetch_answer.clone(), sender.clone());
-        std::thread::Builder::new().spawn(move || _ = sender.send(fetch_answer(&replica)))?;
-    }
-    drop(sender);
     let mut answers = Vec::new();
-    for answer in results.into_iter().flatten() {
+    for answer in start_requests(replicas, fetch_answer)?.into_iter().flatten() {
         if answers.iter().filter(|&other| *other == answer).count() + 1 >= WEAK_QUORUM_SIZE {
             return Ok(answer);
         }
@@ -100,44 +111,112 @@ pub fn fetch_running_text(
     fetch_confirmed_answer(replicas, move |replica| download_text(&cluster_id, replica, true))
 }
 
+/// Returns the first settings that 2 members of `group` report, with the earlier of their generations, which may differ.
+fn fetch_group_answer(cluster_id: ClusterId, group: &ReplicaGroup) -> Option<(u64, RunningController, u32)> {
+    let results = start_requests(group.clone(), move |it| send_node_request(&cluster_id, it, &RunningRequest)).ok()?;
+    let mut answers = Vec::<(u64, RunningController, u32)>::new();
+    for (hash, controller, generation) in results.into_iter().flatten() {
+        if let Some(other) = answers.iter().find(|other| (other.0, &other.1) == (hash, &controller)) {
+            return Some((hash, controller, generation.min(other.2)));
+        }
+        answers.push((hash, controller, generation));
+    }
+    None
+}
+
 /// Returns each answer that 2 members of one of `groups` give, with those groups.
-fn fetch_group_answers(
-    cluster_id: ClusterId,
-    groups: Vec<ReplicaGroup>,
-) -> Result<BTreeMap<u64, (RunningController, Vec<ReplicaGroup>)>> {
+fn fetch_group_answers(cluster_id: ClusterId, groups: Vec<ReplicaGroup>) -> Result<BTreeMap<u64, GroupAnswer>> {
     let (sender, results) = channel();
     for group in groups {
         // These threads are not joined, so that a shard which does not answer delays no other.
-        let (sender, send_request) =
-            (sender.clone(), move |it: &_| send_node_request(&cluster_id, it, &RunningRequest));
+        let sender = sender.clone();
         std::thread::Builder::new().spawn(move || {
-            _ = fetch_confirmed_answer(group.clone(), send_request).map(|answer| _ = sender.send((answer, group)));
+            _ = fetch_group_answer(cluster_id, &group).map(|answer| _ = sender.send((answer, group)));
         })?;
     }
     drop(sender);
-    let (first_result, deadline) = (results.recv(), Instant::now() + SHARD_TIMEOUT);
-    let later_results =
-        std::iter::from_fn(|| results.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok());
+    let first_result = results.recv();
     let mut answers = BTreeMap::new();
-    for ((hash, controller), group) in first_result.into_iter().chain(later_results) {
-        answers.entry(hash).or_insert((controller, Vec::new())).1.push(group);
+    for ((hash, controller, generation), group) in first_result.into_iter().chain(receive_briefly(results)) {
+        answers.entry(hash).or_insert((controller, generation, Vec::new())).2.push(group);
     }
     Ok(answers)
 }
 
-/// Downloads what `group` runs. A replica keeps the address that `replicas` has for it, under which this host reaches it.
-fn download_configuration(
-    (cluster_id, group): (ClusterId, &ReplicaGroup),
-    replicas: &[NodeConfiguration],
-    load_text: impl Fn(&str) -> Result<Configuration>,
-) -> Result<Configuration> {
-    let mut configuration = load_text(&fetch_running_text(cluster_id, group.clone())?)?;
-    for node in &mut configuration.nodes {
-        if let Some(listed) = replicas.iter().find(|other| other.public_key == node.public_key) {
-            (node.address, node.second_address) = (listed.address.clone(), listed.second_address.clone());
+/// Returns the `results` that arrive within [`SHARD_TIMEOUT`] from now.
+fn receive_briefly<T>(results: Receiver<T>) -> impl Iterator<Item = T> {
+    let deadline = Instant::now() + SHARD_TIMEOUT;
+    std::iter::from_fn(move || results.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok())
+}
+
+/// Gives each replica of `configuration` its address in `running`, if it answers there and not at that of an outdated file.
+fn follow_moved_replicas(configuration: &mut Configuration, running: &[NodeConfiguration]) -> Result<()> {
+    let find_move = |node: &NodeConfiguration| {
+        let moved = running.iter().find(|it| it.public_key == node.public_key)?;
+        (!moved.list_addresses().eq(node.list_addresses())).then(|| [node.clone(), moved.clone()])
+    };
+    let replicas = configuration.nodes.iter().filter(|node| node.kind == NodeKind::Replica);
+    let (moves, cluster_id) = (Vec::from_iter(replicas.filter_map(find_move)), configuration.cluster.id);
+    let probe_node =
+        move |node: &NodeConfiguration| send_node_request(&cluster_id, node, &RunningRequest).map(|_| node.clone());
+    let mut responders = Vec::new();
+    for responder in receive_briefly(start_requests(moves.concat(), probe_node)?).flatten() {
+        responders.push(responder);
+        if moves.iter().all(|[listed, _]| responders.contains(listed)) {
+            break;
         }
     }
+    let has_moved =
+        |[listed, moved]: &[NodeConfiguration; 2]| !responders.contains(listed) && responders.contains(moved);
+    copy_addresses(configuration, &Vec::from_iter(moves.into_iter().filter(has_moved).map(|[_, moved]| moved)));
+    Ok(())
+}
+
+/// Loads the file that 2 members of `group` run or, if their hosts' files differ, the settings that 2 of them have.
+fn load_common_settings(
+    (cluster_id, group): (ClusterId, &ReplicaGroup),
+    load_text: impl Fn(&str) -> Result<Configuration>,
+) -> Result<Configuration> {
+    let mut texts = Vec::new();
+    let results = start_requests(group.clone(), move |replica| download_text(&cluster_id, replica, true))?;
+    for text in results.into_iter().flatten() {
+        if texts.contains(&text) {
+            return load_text(&text);
+        }
+        texts.push(text);
+        // Of 3 replicas 2 are correct, so the faulty one cannot remove a setting that all hosts have.
+        if texts.len() >= QUORUM_SIZE
+            && let Ok(configuration) = merge_texts(&texts).and_then(|text| load_text(&text))
+        {
+            return Ok(configuration);
+        }
+    }
+    load_text(&merge_texts(&texts)?)
+}
+
+/// Downloads what `group` runs. A replica keeps the address that `replicas` has for it, under which this host reaches it, unless
+/// it has moved since `file_generation`.
+fn download_configuration(
+    (cluster_id, group): (ClusterId, &ReplicaGroup),
+    (replicas, file_generation): (&[NodeConfiguration], u32),
+    load_text: impl Fn(&str) -> Result<Configuration>,
+) -> Result<Configuration> {
+    let mut configuration = load_common_settings((cluster_id, group), load_text)?;
+    let running_nodes = configuration.nodes.clone();
+    copy_addresses(&mut configuration, replicas);
+    if configuration.plan.generation > file_generation {
+        follow_moved_replicas(&mut configuration, &running_nodes)?;
+    }
     Ok(configuration)
+}
+
+/// Gives each replica of `configuration` the addresses that it has in `nodes`.
+fn copy_addresses(configuration: &mut Configuration, nodes: &[NodeConfiguration]) {
+    for node in configuration.nodes.iter_mut().filter(|node| node.kind == NodeKind::Replica) {
+        if let Some(other) = nodes.iter().find(|other| other.public_key == node.public_key) {
+            (node.address, node.second_address) = (other.address.clone(), other.second_address.clone());
+        }
+    }
 }
 
 /// A configuration, and those of its loops whose replicas run it.
@@ -202,8 +281,8 @@ pub fn read_running_parts(
         },
     };
     let (replicas, file_hash) = (groups.concat(), file.as_ref().ok().map(hash_command_settings));
-    let mut candidates = Vec::new();
-    for (hash, (controller, groups)) in fetch_group_answers(cluster_id, groups)? {
+    let (file_generation, mut candidates) = (file.as_ref().map_or(0, |file| file.plan.generation), Vec::new());
+    for (hash, (controller, generation, groups)) in fetch_group_answers(cluster_id, groups)? {
         let load_text = |text: &str| {
             let load_names = || Configuration::parse_with_placeholder(text, path, controller.clone());
             // The library that the replicas run may have left this host.
@@ -212,10 +291,16 @@ pub fn read_running_parts(
                 false => Configuration::parse(text, path, registry).or_else(|_| load_names()),
             }
         };
-        let result = match file.as_ref().ok().filter(|_| file_hash == Some(hash)) {
-            Some(file) => Ok((file.clone(), ConfigurationSource::ConfirmedFile)),
-            None => download_configuration((cluster_id, &groups[0]), &replicas, load_text)
-                .map(|configuration| (configuration, ConfigurationSource::Replicas)),
+        let download = || download_configuration((cluster_id, &groups[0]), (&replicas, file_generation), load_text);
+        let result = match file.as_ref().ok().filter(|_| file_hash == Some(hash)).cloned() {
+            Some(mut file) => {
+                // The hash omits the addresses, which a later generation may have changed.
+                if let Some(Ok(running)) = (generation > file_generation).then(download) {
+                    copy_addresses(&mut file, &running.nodes);
+                }
+                Ok((file, ConfigurationSource::ConfirmedFile))
+            }
+            None => download().map(|configuration| (configuration, ConfigurationSource::Replicas)),
         };
         let create_part = |(configuration, source): (Configuration, _)| {
             let outdated_file =

@@ -243,6 +243,12 @@ impl<'a> Survey<'a> {
         Some((file.clone(), list_holders(file))).filter(|(_, names)| names.len() >= WEAK_QUORUM_SIZE)
     }
 
+    /// Returns the number of replicas that have lost the table `[[operator]]` with `operator_hash` at a start or a reload.
+    pub fn count_revocations(&self, operator_hash: u64) -> usize {
+        let replicas = self.views.iter().filter(|view| view.node.kind == NodeKind::Replica);
+        replicas.filter(|view| view.report.as_ref().is_some_and(|it| it.revoked_keys.contains(&operator_hash))).count()
+    }
+
     /// Returns the plan that 3 members of each of its shards have. No command can have been confirmed under a later one.
     pub fn find_quorum_plan(&self) -> Option<Plan> {
         self.group_views().into_iter().find_map(|((_, digest), mut views)| {

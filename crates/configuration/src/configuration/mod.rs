@@ -83,6 +83,9 @@ pub struct Configuration {
     pub checkpoint_interval: Option<Duration>,
     /// The `controller_library` has not been loaded.
     pub has_placeholder: bool,
+    /// The replicas have not confirmed the names by which the loops were selected, so a later generation gets no command.
+    #[doc(hidden)]
+    pub has_unconfirmed_names: bool,
     /// The descriptors, from which the loops, the shards and the timing are.
     #[doc(hidden)]
     pub plan: Arc<Plan>,
@@ -276,6 +279,7 @@ impl Configuration {
             telemetry: table.telemetry,
             checkpoint_interval: table.checkpoint_interval_ms.map(Duration::from_millis),
             has_placeholder: false,
+            has_unconfirmed_names: false,
             plan: plan.into(),
             unapplied_change,
             carry_over: table.carry_over,
