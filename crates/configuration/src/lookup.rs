@@ -25,6 +25,8 @@ pub struct Lookup {
     /// Of the last lookup; `None` until one has finished.
     pub result: Option<Result<(), String>>,
     is_pending: bool,
+    /// Of the pending lookup.
+    started_at: Option<Instant>,
     valid_until: Option<Instant>,
 }
 
@@ -66,7 +68,14 @@ fn resolve_queued_names() {
         let valid_until = Some(
             Instant::now() + if ip.is_some() && preferred_ip.is_none() { LOOKUP_INTERVAL } else { RETRY_INTERVAL },
         );
-        *lookup = Lookup { ip, preferred_ip, result: Some(result.map(drop)), is_pending: false, valid_until };
+        *lookup = Lookup {
+            ip,
+            preferred_ip,
+            result: Some(result.map(drop)),
+            is_pending: false,
+            started_at: None,
+            valid_until,
+        };
         LOOKUP_FINISHED.notify_all();
     }
     state.thread_count -= 1;
@@ -80,7 +89,7 @@ pub fn poll_lookup(host: &str) -> Lookup {
     let State { lookups, queued_names, thread_count } = &mut *STATE.lock();
     let lookup = lookups.entry(host.into()).or_default();
     if !lookup.is_pending && lookup.valid_until.is_none_or(|time| time <= Instant::now()) {
-        lookup.is_pending = true;
+        (lookup.is_pending, lookup.started_at) = (true, Some(Instant::now()));
         queued_names.push_back(host.into());
     }
     if lookup.is_pending && !queued_names.is_empty() && *thread_count < THREAD_COUNT_MAX {
@@ -90,13 +99,15 @@ pub fn poll_lookup(host: &str) -> Lookup {
     lookup.clone()
 }
 
-/// Returns the last known address of `host` at once, and waits for at most `timeout` if there is none.
+/// Returns the last known address of `host` at once, and otherwise waits until its lookup has taken `timeout`.
 pub fn resolve_host_within(host: &str, timeout: Duration) -> Result<IpAddr> {
     if let Some(ip) = poll_lookup(host).ip {
         return Ok(ip);
     }
     let mut state = STATE.lock();
-    LOOKUP_FINISHED.wait_while_for(&mut state, |state| state.lookups[host].is_pending, timeout);
+    // A command makes several requests, and must not wait again for the same silent server in each.
+    let elapsed = state.lookups[host].started_at.map_or(Duration::ZERO, |time| time.elapsed());
+    LOOKUP_FINISHED.wait_while_for(&mut state, |state| state.lookups[host].is_pending, timeout.saturating_sub(elapsed));
     match &state.lookups[host] {
         Lookup { ip: Some(ip), .. } => Ok(*ip),
         Lookup { result: Some(Err(reason)), .. } => Err(anyhow!(reason.clone())),
