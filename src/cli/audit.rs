@@ -1,6 +1,6 @@
 //! The command `audit`.
 
-use super::deployment::{ConfigurationArguments, read_operator_configuration};
+use super::deployment::{ConfigurationArguments, find_later_configuration, read_operator_configuration};
 use super::dispatch_output::{print_failure, print_line, print_table};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -90,7 +90,9 @@ fn print_json_log(configuration: &Configuration, log: &AuditLog, start: Time) ->
 }
 
 pub fn print_audit_log(arguments: AuditArguments, registry: &Registry) -> Result<ExitCode> {
-    let configuration = &read_operator_configuration(&arguments.configuration.path, registry)?;
+    let file = read_operator_configuration(&arguments.configuration.path, registry)?;
+    // An earlier file lacks the loops and the members that were added since.
+    let configuration = &find_later_configuration(&file, registry)?.unwrap_or(file);
     let (zone, now) = (&arguments.time_zone, read_system_clock().now);
     let start = arguments.from.as_ref().map(|time| time.resolve_time(Some(zone), now, Direction::Past));
     let start = start.transpose().context("--from")?;

@@ -49,6 +49,12 @@ pub fn read_operator_configuration(path: &std::path::Path, registry: &Registry) 
     })
 }
 
+/// Returns the generation that the replicas run, if it is later than `file`.
+pub fn find_later_configuration(file: &Configuration, registry: &Registry) -> Result<Option<Configuration>> {
+    let latest = read_running_parts(&file.path, Ok(file.clone()), registry, true)?.remove(0).configuration;
+    Ok(Some(latest).filter(|latest| latest.plan.generation > file.plan.generation))
+}
+
 fn report_running_generation(running: &Configuration) {
     let (generation, path) = (running.plan.generation, running.path.display());
     _ = writeln!(stderr(), "Using generation {generation} as the nodes run it, since {path} differs from that.");

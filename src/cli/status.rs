@@ -1,14 +1,13 @@
 //! The command `status`.
 
-use super::deployment::ConfigurationArguments;
+use super::deployment::{ConfigurationArguments, find_later_configuration};
 use super::fleet::{fetch_statuses, select_members};
 use super::loop_selection::LoopSelection;
 use anyhow::Result;
 use clap::Args;
 use quorumloop_client::fleet::FleetOverview;
 use quorumloop_client::status::fetch_status;
-use quorumloop_configuration::Configuration;
-use quorumloop_configuration::apply::read_running_parts;
+use quorumloop_configuration::{Configuration, NodeConfiguration};
 use quorumloop_controller::Registry;
 use serde::Serialize;
 use std::fmt::Display;
@@ -61,6 +60,13 @@ fn read_status_configuration(arguments: &StatusArguments, registry: &Registry) -
     })
 }
 
+/// A restart activates what `apply --defer` has stored, and only a file of that generation shows whether the peers accept it.
+fn find_deferred_change(configuration: &Configuration, node: &NodeConfiguration) -> Option<String> {
+    let generation =
+        configuration.fetch_stored_generation(node).ok().filter(|&it| it > configuration.plan.generation)?;
+    Some(format!("it would start with generation {generation}, which this file lacks: give --config the newest file"))
+}
+
 impl StatusArguments {
     fn format_status(&self, status: &(impl Display + Serialize), is_selected: bool) -> Result<String> {
         Ok(match self.all || is_selected {
@@ -75,16 +81,19 @@ impl StatusArguments {
         let running = match self.safe_to_stop {
             None => file.find_running_configuration(registry),
             // A node that stops returns with the later of the file and the generation that it has stored.
-            Some(_) => {
-                let latest = read_running_parts(&file.path, Ok(file.clone()), registry, true)?.remove(0);
-                Some(latest.configuration).filter(|latest| latest.plan.generation > file.plan.generation)
-            }
+            Some(_) => find_later_configuration(file, registry)?,
         };
         let configuration = running.as_ref().unwrap_or(file);
         let node = self.safe_to_stop.as_ref().map(|name| configuration.get_node_by_name(name)).transpose()?;
         let (loops, mut status) = (self.selection.select_loops(configuration)?, fetch_status(configuration));
         status.expect_generation(file.plan.generation);
         status.loops.retain(|status| loops.is_empty() || loops.contains(&status.id));
+        if let Some(node) = node {
+            let node_status =
+                status.nodes.iter_mut().find(|other| other.name == node.name).expect("each node has a status");
+            node_status.stop_hazard =
+                node_status.stop_hazard.take().or_else(|| find_deferred_change(configuration, node));
+        }
         let node = node.and_then(|node| status.nodes.iter().find(|other| other.name == node.name));
         let text = match node.filter(|_| !self.json).map(|node| (&node.name, &node.stop_hazard)) {
             Some((name, None)) => format!("It is safe to stop {name}."),

@@ -214,3 +214,18 @@ fn the_file_of_a_replacements_host_approves_its_stop_only_beside_three_members()
     site.stop_node("replica1", Signal::KILL);
     assert!(site.run_command(command, 1).contains("not safe to stop replica4: replica1 "));
 }
+
+#[test]
+fn a_hosts_earlier_file_hides_neither_a_deferred_change_nor_the_commands_of_an_added_loop() {
+    let site = Site::install_hosts(1);
+    fs::copy(site.get_path("quorumloop.toml"), site.get_path("earlier.toml")).unwrap();
+    site.apply_live("loop_count = 1", "loop_count = 2", "");
+    wait_until("a trip of the added loop", || site.create_command("trip --loop 1").output().unwrap().status.success());
+    wait_until("its entry", || site.run_command("audit --json -c earlier.toml", 0).contains("site0/1"));
+
+    site.edit_configuration("period_us = 20000", "period_us = 40000");
+    site.run_command("apply --defer", 0);
+    wait_until("the deferred generation is the hazard", || {
+        site.run_command("status -c earlier.toml --safe-to-stop replica0", 1).contains("would start with generation 2")
+    });
+}

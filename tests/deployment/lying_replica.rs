@@ -185,3 +185,20 @@ fn commands_work_beside_a_replica_that_sends_an_endless_file_slowly() {
         json!({ "Ok": "00".repeat(1 << 20) })
     });
 }
+
+#[test]
+fn one_replica_that_claims_an_earlier_generation_is_not_asked_for_its_running_file() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    site.run_command("key add alice --actions trip", 0);
+    site.run_command("apply", 0);
+    let download_count = Arc::new(Mutex::new(0));
+    let counter = download_count.clone();
+    site.start_liar(move |name, arguments| {
+        *counter.lock().unwrap() += usize::from(arguments["selects_running"] == true);
+        if name == "generation" { create_generation_report(Some(0)) } else { json!({ "Err": "no" }) }
+    });
+    site.run_command("key revoke alice", 0);
+    run_with_timeout(&mut site.create_command("apply --dry-run"));
+    assert_eq!(*download_count.lock().unwrap(), 0);
+}

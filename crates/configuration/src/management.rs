@@ -8,13 +8,14 @@
 
 use crate::hedging::{ResponseCache, call_on_either_network};
 use crate::parallel::map_in_parallel;
-use crate::read_budget::{ReadBudget, ReadGroup};
+use crate::read_budget::{ReadBudget, create_groups};
 pub use crate::read_budget::{ReadLimits, compute_transfer_time};
 use crate::server::{Connection, start_server};
 use crate::{Address, Configuration, NodeConfiguration, NodeKind};
 use anyhow::{Context, Result, anyhow, ensure};
+use quorumloop_engine::Shard;
 use quorumloop_node::draw_random_bytes;
-use quorumloop_wire::{ClusterId, Keyring, VerifyingKey};
+use quorumloop_wire::{ClusterId, Keyring, NodeId, VerifyingKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -284,7 +285,7 @@ impl NodeReader<'_> {
 
 /// Calls `read_node` for `nodes` concurrently, and returns the results in the same order. It may send any number of requests.
 ///
-/// The nodes get as long as their bytes keep arriving. Once all replicas but one in four have finished, the others get that time
+/// The nodes get as long as their bytes keep arriving. Once all replicas but one in four have finished, also in each shard, the others get that time
 /// again and one more timeout. So a slow link works, and a faulty replica at most doubles the time.
 pub fn read_from_nodes<T: Send>(
     configuration: &Configuration,
@@ -293,7 +294,10 @@ pub fn read_from_nodes<T: Send>(
     read_node: impl Fn(&NodeReader) -> Result<T> + Sync,
 ) -> Vec<Result<T>> {
     let cluster = &configuration.cluster;
-    read_from_cluster_nodes(&cluster.id, nodes, |node| cluster.count_loops_of(node.id), limits, read_node)
+    let list_members =
+        |shard: &Shard| [shard.replicas.clone(), shard.find_former_members().unwrap_or_default()].concat();
+    let member_lists = Vec::from_iter(cluster.shards.iter().map(list_members));
+    read_from_members(&cluster.id, nodes, &member_lists, |node| cluster.count_loops_of(node.id), limits, read_node)
 }
 
 /// As [`read_from_nodes`], for nodes that no descriptor may name yet. A response can describe `count_loops` loops.
@@ -304,14 +308,30 @@ pub(crate) fn read_from_cluster_nodes<T: Send>(
     limits: ReadLimits,
     read_node: impl Fn(&NodeReader) -> Result<T> + Sync,
 ) -> Vec<Result<T>> {
-    let group = Arc::new(ReadGroup::new(nodes.iter().filter(|node| node.kind == NodeKind::Replica).count()));
+    read_from_members(cluster_id, nodes, &[], count_loops, limits, read_node)
+}
+
+/// `member_lists` has the members of each shard.
+fn read_from_members<T: Send>(
+    cluster_id: &ClusterId,
+    nodes: &[&NodeConfiguration],
+    member_lists: &[Vec<NodeId>],
+    count_loops: impl Fn(&NodeConfiguration) -> usize + Sync,
+    limits: ReadLimits,
+    read_node: impl Fn(&NodeReader) -> Result<T> + Sync,
+) -> Vec<Result<T>> {
+    let is_replica = |node: &NodeConfiguration| node.kind == NodeKind::Replica;
+    let groups = create_groups(&Vec::from_iter(nodes.iter().filter(|it| is_replica(it)).map(|it| it.id)), member_lists);
     map_in_parallel(nodes, CLIENT_THREAD_COUNT, |&node| {
-        let is_replica = node.kind == NodeKind::Replica;
-        let budget = ReadBudget::new(is_replica.then(|| group.clone()), limits).into();
-        let result = read_node(&NodeReader { node, cluster_id, loop_count: count_loops(node), budget });
-        if is_replica {
-            group.note_completion();
-        }
+        let groups = if is_replica(node) { groups[&node.id].clone() } else { Vec::new() };
+        let reader = NodeReader {
+            node,
+            cluster_id,
+            loop_count: count_loops(node),
+            budget: ReadBudget::new(groups, limits).into(),
+        };
+        let result = read_node(&reader);
+        reader.budget.note_completion();
         result
     })
 }

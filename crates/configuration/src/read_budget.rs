@@ -4,6 +4,8 @@
 //! so the growth ends soon after the other replicas have finished.
 
 use anyhow::{Result, ensure};
+use quorumloop_wire::{NodeId, QUORUM_SIZE};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -35,7 +37,7 @@ impl ReadLimits {
     }
 }
 
-/// The replicas that are read at once.
+/// Replicas that are read at once, and that have similar amounts to send.
 pub(crate) struct ReadGroup {
     started_at: Instant,
     /// The replicas that finish even if one in four is faulty.
@@ -62,24 +64,49 @@ impl ReadGroup {
     }
 }
 
+/// Returns the groups of each of the replicas `node_ids`. An idle shard says nothing about the time that a busy one needs, so each of
+/// `member_lists` is a group, if enough of its members are read. All replicas form a further one.
+pub(crate) fn create_groups(
+    node_ids: &[NodeId],
+    member_lists: &[Vec<NodeId>],
+) -> BTreeMap<NodeId, Vec<Arc<ReadGroup>>> {
+    let mut groups = BTreeMap::from_iter(node_ids.iter().map(|&id| (id, Vec::new())));
+    let select_members =
+        |members: &Vec<NodeId>| BTreeSet::from_iter(members.iter().copied().filter(|id| groups.contains_key(id)));
+    for members in BTreeSet::from_iter(member_lists.iter().map(select_members)) {
+        if members.len() >= QUORUM_SIZE {
+            let group = Arc::new(ReadGroup::new(members.len()));
+            members.iter().for_each(|id| groups.entry(*id).or_default().push(group.clone()));
+        }
+    }
+    let common_group = Arc::new(ReadGroup::new(node_ids.len()));
+    groups.values_mut().for_each(|groups| groups.push(common_group.clone()));
+    groups
+}
+
 pub(crate) struct ReadBudget {
-    /// `None` for a device node, which is trusted.
-    group: Option<Arc<ReadGroup>>,
+    /// The last cutoff of these counts. A device node has none, since it is trusted.
+    groups: Vec<Arc<ReadGroup>>,
     limits: ReadLimits,
     started_at: Instant,
     received_size: AtomicUsize,
 }
 
 impl ReadBudget {
-    pub fn new(group: Option<Arc<ReadGroup>>, limits: ReadLimits) -> Self {
-        Self { group, limits, started_at: Instant::now(), received_size: 0.into() }
+    pub fn new(groups: Vec<Arc<ReadGroup>>, limits: ReadLimits) -> Self {
+        Self { groups, limits, started_at: Instant::now(), received_size: 0.into() }
     }
 
     /// Returns the latest deadline that a wait which starts now can have.
     fn get_deadline_max(&self) -> Instant {
         let now = Instant::now();
-        let cutoff = self.group.as_ref().and_then(|group| group.cutoff.get());
-        cutoff.map_or(now, |&cutoff| cutoff.max(self.started_at).min(now)) + self.limits.timeout
+        let cutoff = self.groups.iter().map(|group| group.cutoff.get().map_or(now, |&cutoff| cutoff.min(now))).max();
+        cutoff.unwrap_or(now).max(self.started_at) + self.limits.timeout
+    }
+
+    /// Notes that the node has finished or failed.
+    pub fn note_completion(&self) {
+        self.groups.iter().for_each(|group| group.note_completion());
     }
 
     /// Returns the timeout of a request that starts now.
@@ -98,5 +125,22 @@ impl ReadBudget {
         let size_max = self.limits.size_max;
         ensure!(self.received_size.fetch_add(size, Relaxed) + size <= size_max, "it sends over {size_max} bytes");
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_shards_set_no_cutoff_for_the_members_of_a_busy_one() {
+        let node_ids = Vec::from_iter(0..16);
+        let groups = create_groups(&node_ids, &Vec::from_iter(node_ids.chunks(4).map(Vec::from)));
+        let finish_node = |node_id| groups[&node_id].iter().for_each(|group| group.note_completion());
+        let has_cutoff = |node_id| groups[&node_id].iter().all(|group| group.cutoff.get().is_some());
+        (2..16).for_each(finish_node);
+        assert!(!has_cutoff(0) && has_cutoff(4));
+        finish_node(1);
+        assert!(has_cutoff(0));
     }
 }

@@ -71,8 +71,8 @@ pub(super) struct LogReader<'a> {
     merger: Merger,
     remaining_times: Range<Time>,
     window_duration: Time,
-    /// The entries of the previous window that a replica reports in this one.
-    overlapping_entries: Vec<AuditEntry>,
+    /// The entries of earlier windows whose records this one can fetch again.
+    recent_entries: Vec<AuditEntry>,
     /// A line for each node whose log could not be read.
     pub failures: BTreeMap<NodeId, String>,
 }
@@ -90,7 +90,7 @@ impl<'a> LogReader<'a> {
             merger: Merger::new(&configuration.cluster.shards, configuration.plan.next_ids.r#loop, includes_unverified),
             remaining_times: times,
             window_duration: Time::MAX,
-            overlapping_entries: Vec::new(),
+            recent_entries: Vec::new(),
             failures: BTreeMap::new(),
         }
     }
@@ -159,22 +159,26 @@ impl<'a> LogReader<'a> {
         }
         entries
     }
+}
 
-    /// Keeps the entries that any replica reports within `window`, because one could shift the median out of each window.
-    fn select_entries(&mut self, window: &Range<Time>, entries: &mut Vec<AuditEntry>) {
-        entries
-            .retain(|entry| *entry.reported_times.start() < window.end && *entry.reported_times.end() >= window.start);
-        let is_overlapping = |entry: &&AuditEntry| *entry.reported_times.end() >= window.end;
-        let overlapping_entries = entries.iter().filter(is_overlapping).cloned().collect();
-        let former_entries = std::mem::replace(&mut self.overlapping_entries, overlapping_entries);
-        let mut former_entries_by_id = BTreeMap::<_, Vec<_>>::new();
-        former_entries.iter().for_each(|entry| former_entries_by_id.entry(entry.id).or_default().push(entry));
-        entries.retain(|entry| {
-            let get_contents = |it: &AuditEntry| AuditEntry { time: 0, reported_times: 0..=0, ..it.clone() };
-            let mut candidates = former_entries_by_id.get(&entry.id).into_iter().flatten();
-            !candidates.any(|former| get_contents(former) == get_contents(entry))
-        });
-    }
+/// Keeps the entries that any replica reports within `window`, because one could shift the median out of each window. That replica
+/// can also report an earlier window's entry in this one, which `recent_entries` then has.
+fn select_entries(window: &Range<Time>, entries: &mut Vec<AuditEntry>, recent_entries: &mut Vec<AuditEntry>) {
+    entries.retain(|entry| *entry.reported_times.start() < window.end && *entry.reported_times.end() >= window.start);
+    let mut former_entries_by_id = BTreeMap::<_, Vec<_>>::new();
+    recent_entries.iter().for_each(|entry| former_entries_by_id.entry(entry.id).or_default().push(entry));
+    let is_repeated = |entry: &AuditEntry| {
+        let get_contents = |it: &AuditEntry| AuditEntry { time: 0, reported_times: 0..=0, ..it.clone() };
+        let start = window.start.min(*entry.reported_times.start());
+        let mut candidates = former_entries_by_id.get(&entry.id).into_iter().flatten();
+        candidates.any(|former| *former.reported_times.end() >= start && get_contents(former) == get_contents(entry))
+    };
+    let repeated_entries = Vec::from_iter(entries.extract_if(.., |entry| is_repeated(entry)));
+    let is_recent = |entry: &AuditEntry| *entry.reported_times.end() >= window.end.saturating_sub(TIME_MARGIN);
+    recent_entries.retain(is_recent);
+    // A repetition can reach further than the entry that it repeats.
+    let reaching_entries = repeated_entries.into_iter().filter(|entry| *entry.reported_times.end() >= window.end);
+    recent_entries.extend(entries.iter().filter(|entry| is_recent(entry)).cloned().chain(reaching_entries));
 }
 
 impl Iterator for LogReader<'_> {
@@ -200,7 +204,7 @@ impl Iterator for LogReader<'_> {
             self.window_duration = self.window_duration.saturating_mul(growth_factor as Time);
             self.remaining_times.start = window.end;
             let mut entries = self.merge_logs(&logs);
-            self.select_entries(&window, &mut entries);
+            select_entries(&window, &mut entries, &mut self.recent_entries);
             return Some(entries);
         }
         None
@@ -217,4 +221,29 @@ pub fn read_audit_log(configuration: &Configuration, times: Range<Time>) -> Audi
         shard.replicas.iter().filter(|node_id| reader.failures.contains_key(node_id)).count() < WEAK_QUORUM_SIZE
     });
     AuditLog { entries, failures: reader.failures.into_values().collect(), is_complete }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::audit::AuditResult;
+
+    #[test]
+    fn an_entry_that_one_replica_moves_into_later_windows_is_listed_once() {
+        let (merger, mut recent_entries) = (Merger::new(&[], 1, true), Vec::new());
+        let mut count_entries = |window: Range<Time>, times: [Time; 3]| {
+            let (key, action, result) =
+                (String::from("alice"), String::from("trip"), AuditResult::InEffect { period: 7 });
+            let record =
+                Record { time: 0, id: 1, receipt_id: None, key, action, loops: Vec::from_iter(Some(0..1)), result };
+            let logs = times.map(|time| [Record { time, ..record.clone() }]);
+            let mut entries = merger.merge_logs(&Vec::from_iter((0..).zip(logs.iter().map(|log| &log[..]))));
+            select_entries(&window, &mut entries, &mut recent_entries);
+            entries.len()
+        };
+        assert_eq!(count_entries(0..100, [50, 51, 52]), 1);
+        assert_eq!(count_entries(100..200, [50, 51, 100]), 0);
+        assert_eq!(count_entries(200..300, [50, 51, 200]), 0);
+        assert_eq!(count_entries(300..400, [350, 351, 352]), 1);
+    }
 }
