@@ -6,8 +6,8 @@
 
 **Cause.** A device node repeated the checks of its start for every change.
 
-**Fix.** It skips the records for a change that leaves it running with the same equipment.
+**Fix.** It skips the records for a change that leaves it running with the same equipment. The workstation also refused every change after the disproof of a loop with two tables at one address, since it judged each record alone; it now skips that whole loop.
 
-**Test.** `a_missing_record_does_not_block_a_change_that_leaves_the_node_running`.
+**Test.** `a_missing_record_does_not_block_a_change_that_leaves_the_node_running`, `a_disproven_loop_with_two_tables_at_one_address_blocks_no_change`.
 
 **Cost.** None: the node could not have started with its former file either.

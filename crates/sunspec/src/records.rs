@@ -40,20 +40,25 @@ pub struct Identity {
     pub serial_number: String,
 }
 
-/// Some firmware leaves the same byte of each register 0. Ending such a string at that NUL would make serial numbers equal.
-fn has_one_character_per_register(bytes: &[u8]) -> bool {
-    let (registers, _) = bytes.as_chunks::<2>();
-    let is_byte_unused = |index: usize| registers.iter().all(|register| register[index] == 0);
-    registers.first().is_some_and(|&register| register != [0; 2]) && (0..2).any(is_byte_unused)
+/// Returns the characters of a string point. It ends at a NUL, and firmware need not clear the bytes after that.
+fn extract_characters(bytes: Vec<u8>) -> Vec<u8> {
+    // Some firmware pads a string on the left.
+    let padding_size = bytes.iter().take_while(|&&byte| byte == 0).count();
+    if bytes[padding_size..].iter().all(|byte| (b' '..=b'~').contains(byte)) {
+        return bytes[padding_size..].to_vec();
+    }
+    // Other firmware has one character per register, and ends the string with a register of 0.
+    let registers = bytes.as_chunks::<2>().0.iter().take_while(|&&register| register != [0; 2]);
+    match (0..2).find(|&index| registers.clone().all(|register| register[index] == 0)) {
+        Some(unused_index) => registers.map(|register| register[1 - unused_index]).collect(),
+        None => bytes.into_iter().take_while(|&byte| byte != 0).collect(),
+    }
 }
 
 impl Identity {
-    /// `model` is model 1. A string ends at its first NUL, and firmware need not clear the bytes after that.
+    /// `model` is model 1.
     pub fn decode_model(model: &[u16]) -> Self {
-        Self::decode_fields(model, |bytes| match has_one_character_per_register(&bytes) {
-            true => bytes.into_iter().filter(|&byte| byte != 0).collect(),
-            false => bytes.into_iter().take_while(|&byte| byte != 0).collect(),
-        })
+        Self::decode_fields(model, extract_characters)
     }
 
     /// Returns the identity as version 0.5.0 has recorded it: with the bytes after each NUL.
@@ -268,8 +273,10 @@ impl EquipmentFile {
     pub fn check_groups<'a>(&self, groups: impl IntoIterator<Item = &'a EquipmentGroup>) -> Result<()> {
         for group in groups {
             for (loop_index, endpoint) in group.endpoints.iter().enumerate() {
-                let mut records = self.records.get(&format_loop_name(group, loop_index)).into_iter().flatten();
-                if records.any(|record| record.endpoint == endpoint.to_string() && !record.is_disproven()) {
+                let records = self.records.get(&format_loop_name(group, loop_index)).into_iter().flatten();
+                // Several tables of a loop can have one address, and a disproof concerns the whole loop.
+                let is_proven = !records.clone().any(EquipmentRecord::is_disproven);
+                if is_proven && records.clone().any(|record| record.endpoint == endpoint.to_string()) {
                     self.find_record(group, loop_index)?;
                 }
             }

@@ -12,6 +12,7 @@ use crate::saturation::LAG_MAX;
 use crate::switch::{Switch, find_open_contact};
 use crate::transport::is_refusal;
 use anyhow::{Context, Result, bail, ensure};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -22,6 +23,11 @@ const SHORT_TIMEOUT_S: u32 = 3;
 /// For the power to start, and for it to end in the first place.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(20);
 const CYCLE_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A timer that counts whole seconds may expire 1 s late.
+fn compute_expiry_time(timeout_s: u32) -> Duration {
+    Duration::from_secs(u64::from(timeout_s) + 1)
+}
 
 pub struct ProofOptions {
     /// Open switches are closed for the proof, and opened again.
@@ -41,6 +47,8 @@ struct Table {
     group: Arc<EquipmentGroup>,
     connection: Connection,
     controls: Controls,
+    /// The models that have shown a connection during the proof. A meter's model 701 may never show one.
+    connected_model_ids: BTreeSet<u16>,
 }
 
 /// One setpoint under test.
@@ -87,12 +95,14 @@ impl Proof {
         loop {
             sleep(CYCLE_INTERVAL).await;
             let result = async {
-                for Table { group, connection, controls } in &mut self.tables {
+                for Table { group, connection, controls, connected_model_ids } in &mut self.tables {
                     connection.start_cycle().await?;
                     for model_id in
                         &connection.record.list_status_models(group, true) | &group.list_polled_models(|_| true)
                     {
-                        controls.models.insert(model_id, connection.read_model(model_id).await?);
+                        let model = connection.read_model(model_id).await?;
+                        connected_model_ids.extend(find_open_contact(&model).is_none().then_some(model_id));
+                        controls.models.insert(model_id, model);
                     }
                 }
                 anyhow::Ok(())
@@ -141,9 +151,10 @@ impl Proof {
         if self.has_steps { self.check_current_limits() } else { Ok(()) }
     }
 
-    /// Fails if the last reads show an open contact, which ends the power whatever the revert timers do.
+    /// Fails if the last reads show that a contact has opened, which ends the power whatever the revert timers do.
     fn check_connection(&self) -> Result<()> {
-        let mut models = self.tables.iter().flat_map(|table| table.controls.models.values());
+        let mut models =
+            self.tables.iter().flat_map(|table| table.connected_model_ids.iter().map(|id| &table.controls.models[id]));
         match models.find_map(|model| find_open_contact(model)) {
             Some((point, integer)) => bail!("the equipment has disconnected: {point} is {integer}"),
             None => Ok(()),
@@ -307,17 +318,20 @@ impl Proof {
                 );
             }
             let has_started = self.probes.iter().all(|probe| probe.change.is_some() || !is_required(probe));
-            if has_started && started_at.elapsed() > rise_time + Duration::from_secs(u64::from(timeout_s) + 1) {
+            if has_started && started_at.elapsed() > rise_time + compute_expiry_time(timeout_s) {
                 return Ok(rise_time);
             }
         }
     }
 
+    fn shows_revert_value(&self, Probe { table_index, function, .. }: &Probe) -> Result<bool> {
+        let model = self.tables[*table_index].controls.find_model(704)?;
+        Ok(function.point.decode_integer(model) == function.revert_value.decode_integer(model))
+    }
+
     fn check_reversion(&self) -> Result<()> {
         for probe in &self.probes {
-            let (function, model) = (&probe.function, self.tables[probe.table_index].controls.find_model(704)?);
-            let shows_revert_value =
-                function.point.decode_integer(model) == function.revert_value.decode_integer(model);
+            let (function, shows_revert_value) = (&probe.function, self.shows_revert_value(probe)?);
             // Some equipment disconnects once it has no power. Only its read-back then shows that the timer was the cause.
             if !shows_revert_value {
                 self.check_connection()?;
@@ -335,6 +349,31 @@ impl Proof {
             );
         }
         Ok(())
+    }
+
+    /// Fails if a function has lost a setting of arming.
+    fn check_settings(&self) -> Result<()> {
+        let Err(error) = (0..CLOSING_STAGE).try_for_each(|stage| self.check_stage(stage)) else { return Ok(()) };
+        // Some equipment disables its functions when it disconnects.
+        self.check_connection()?;
+        Err(error.context(Disproof("the revert timer changes the function's settings".into())))
+    }
+
+    /// Starts the test power, and waits for its end. Returns whether the equipment shows that the timers have ended it.
+    async fn test_revert_timers(&mut self, timeout_s: u32) -> Result<bool> {
+        self.probes.iter_mut().for_each(|probe| (probe.change, probe.has_reverted) = (None, false));
+        let rise_time = self.hold_power(timeout_s).await?;
+        let timeout = compute_expiry_time(timeout_s) + LAG_MAX + 2 * rise_time;
+        self.wait_until(timeout, |proof| proof.check_reversion()).await?;
+        self.check_settings()?;
+        let deadline = Instant::now() + LAG_MAX;
+        while !self.probes.iter().all(|probe| self.shows_revert_value(probe).unwrap_or(false)) {
+            if Instant::now() >= deadline {
+                return Ok(false);
+            }
+            self.run_cycle().await?;
+        }
+        Ok(self.check_connection().is_ok())
     }
 
     /// Chooses a direction that the battery permits, by preference towards a half charge.
@@ -451,17 +490,12 @@ impl Proof {
             self.wait_until(RESPONSE_TIMEOUT, |proof| proof.list_switch_positions().map(drop)).await?;
             self.prove_switches().await?;
         }
-        let expiry_time = Duration::from_secs(u64::from(timeout_s) + 1);
-        let check_armed = |proof: &Self| {
-            (0..CLOSING_STAGE)
-                .try_for_each(|stage| proof.check_stage(stage))
-                .context(Disproof("the revert timer changes the function's settings".into()))
-        };
-        self.measure_baselines(expiry_time).await?;
-        check_armed(self)?;
-        let rise_time = self.hold_power(timeout_s).await?;
-        self.wait_until(expiry_time + LAG_MAX + 2 * rise_time, |proof| proof.check_reversion()).await?;
-        check_armed(self)?;
+        self.measure_baselines(compute_expiry_time(timeout_s)).await?;
+        self.check_settings()?;
+        // If the equipment's own protection has ended the power, then the power does not start or does not end a second time.
+        if !self.test_revert_timers(timeout_s).await? {
+            self.test_revert_timers(timeout_s).await.context("in the repeated test of the revert timer")?;
+        }
         self.set_revert_times(u32::MAX).await.map(|_| ())
     }
 
@@ -510,7 +544,7 @@ pub async fn prove_loop(
     for (group, record) in groups.iter().zip(&records) {
         let (mut connection, controls) = (Connection::new(group, loop_index, record), Controls::new(group, record)?);
         connection.open_connection().await?;
-        proof.tables.push(Table { group: group.clone(), connection, controls });
+        proof.tables.push(Table { group: group.clone(), connection, controls, connected_model_ids: BTreeSet::new() });
     }
     proof.read_equipment().await?;
     proof.create_probes()?;

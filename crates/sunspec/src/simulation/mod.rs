@@ -8,6 +8,7 @@ pub mod equipment;
 mod faults;
 mod interruptions;
 mod parameters;
+mod proof_interruptions;
 mod ramps;
 mod records;
 mod stops;

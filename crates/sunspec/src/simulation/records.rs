@@ -1,7 +1,7 @@
 //! What `equipment.toml` permits at a node's start and in a change of the configuration.
 
-use super::equipment::{DISCONNECT, STANDARD_MODELS};
-use super::{Simulation, TRIP, create_table};
+use super::equipment::{BATTERY_PORT, DISCONNECT, INVERTER_PORT, STANDARD_MODELS};
+use super::{Simulation, TRIP, create_table, split_table};
 use crate::gateway::Gateway;
 use crate::records::{EquipmentFile, EquipmentRecord, IDENTITY_FIELDS, Identity};
 use anyhow::Result;
@@ -101,11 +101,32 @@ fn a_serial_number_with_one_character_per_register_is_whole() {
         ([0x3733, 0x3100, 0x0017], "731"),
         ([0x3700, 0x4117, 0], "7"),
         ([0, 0x0017, 0], ""),
+        ([0x0037, 0, 0x4117], "7"),
     ] {
         let mut model = [0; 66];
         model[IDENTITY_FIELDS[3].start.into()..][..3].copy_from_slice(&registers);
         assert_eq!(Identity::decode_model(&model).serial_number, expected);
     }
+}
+
+#[test]
+fn padding_on_either_side_is_no_part_of_a_serial_number() {
+    for (offset, registers) in [(0, [0x3700, 0x3300, 0x3100, 0, 0x4117]), (11, [0, 0, 0, 0x0037, 0x3331])] {
+        let mut model = [0; 66];
+        model[IDENTITY_FIELDS[3].start.into()..][offset..][..5].copy_from_slice(&registers);
+        assert_eq!(Identity::decode_model(&model).serial_number, "731");
+    }
+}
+
+#[test]
+fn a_disproven_loop_with_two_tables_at_one_address_blocks_no_change() {
+    let table = split_table(&create_table(""));
+    let table =
+        [INVERTER_PORT, BATTERY_PORT].iter().fold(table, |text, port| text.replace(&format!(":{port}"), ":5020"));
+    let mut simulation = Simulation::new(&table, &STANDARD_MODELS);
+    simulation.commission_equipment(false).unwrap();
+    simulation.records.iter_mut().for_each(EquipmentRecord::discard_proofs);
+    check_edit(&simulation, "limit = 2500", "limit = 2500").into_iter().for_each(Result::unwrap);
 }
 
 #[test]
