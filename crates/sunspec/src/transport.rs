@@ -224,8 +224,11 @@ impl Transport {
             let result = self.send_request_once(request.clone()).await;
             let error = result.as_ref().err();
             self.outage_tracker.record_result(error.and_then(anyhow::Error::downcast_ref).copied(), sent_at);
-            // Once the bridge has failed all repeats of one request, further repeats would only occupy it.
-            let is_unit_silent = self.outage_tracker.get_failure_count() > REPEAT_DELAYS.len();
+            // Only a request for the identity can be that late, and no other can be sent without it.
+            if sent_at.elapsed() > self.request_timeout {
+                self.outage_tracker.suspend_requests();
+            }
+            let is_unit_silent = self.outage_tracker.is_unit_silent(REPEAT_DELAYS.len());
             match delays.next().filter(|_| error.is_some_and(may_repeat) && !is_unit_silent) {
                 Some(delay) => sleep(delay).await,
                 None => return result,

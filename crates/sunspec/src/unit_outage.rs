@@ -13,6 +13,8 @@ const PAUSE_FACTOR: u32 = 20;
 const PAUSE_MAX: Duration = Duration::from_secs(5);
 /// Overrides [`PAUSE_MAX`], so that the trips of other units pass a slow bridge between the probes.
 const PAUSE_FACTOR_MIN: u32 = 5;
+/// Bounds the first pause of [`OutageTracker::suspend_requests`], whose failed request may have waited behind many others.
+const SUSPENSION_MAX: Duration = Duration::from_secs(20);
 
 /// Successive requests to which the bridge has answered that it cannot reach the unit.
 struct Outage {
@@ -79,7 +81,18 @@ impl OutageTracker {
         outage.failure_duration = Some(sent_at.elapsed());
     }
 
-    pub fn get_failure_count(&self) -> usize {
-        self.outage.as_ref().map_or(0, |outage| outage.failure_count)
+    /// Starts the pause at once if the last request has failed. A slow bridge would take too long for a whole cycle of failures.
+    pub fn suspend_requests(&mut self) {
+        if let Some(outage) = &mut self.outage
+            && let Some(duration) = outage.failure_duration.take()
+        {
+            let pause = (PAUSE_FACTOR_MIN * duration).min(SUSPENSION_MAX);
+            (outage.probe_at, outage.probe_index) = (Some(Instant::now() + pause), 0);
+        }
+    }
+
+    /// Returns whether a repeat of the last request would only occupy the bridge. That is so after `repeat_count` failed repeats.
+    pub fn is_unit_silent(&self, repeat_count: usize) -> bool {
+        self.outage.as_ref().is_some_and(|outage| outage.failure_count > repeat_count || outage.probe_at.is_some())
     }
 }

@@ -551,17 +551,51 @@ fn a_unit_that_is_dead_for_under_1_s_returns_to_its_power_without_a_ramp() {
     }
 }
 
+/// Returns a site at power, and the tasks of two nodes that poll the dead unit of another loop behind the same bridge.
+fn start_beside_dead_unit(bridge_timeout: Duration) -> (Simulation, [NodeTask; 2]) {
+    let mut simulation = Simulation::new(&create_table(""), &STANDARD_MODELS);
+    simulation.get_equipment().connection_count_max = 8;
+    let [group, dead_group] = ["", "unit_ids = [2]"].map(|keys| {
+        let mut group = create_groups(&create_table(keys)).1.remove(0);
+        group.endpoints[0].shares_bridge = true;
+        Arc::new(group)
+    });
+    simulation.groups = vec![group];
+    simulation.start_site();
+    simulation.reach_power();
+    let tasks = [(); 2].map(|()| {
+        let (_guard, record) = (simulation.runtime.enter(), &simulation.records[0]);
+        let poller =
+            Poller::new(&mut GatewaySensor::new(PERIOD), &dead_group, record, &[0].into(), &simulation.limit_source);
+        NodeTask::start_cycles(poller, &dead_group, record)
+    });
+    simulation.run_for(1.0);
+    simulation.get_equipment().dead_unit = Some((2, bridge_timeout));
+    (simulation, tasks)
+}
+
+#[test]
+fn a_trip_passes_a_slow_bridge_once_the_first_requests_for_a_dead_unit_have_failed() {
+    let (mut simulation, _tasks) = start_beside_dead_unit(Duration::from_secs(2));
+    simulation.run_for(1.0);
+    simulation.dispatch_power(0.0, TRIP);
+    simulation.wait_for_integer(15.0, "802.SetOp", DISCONNECT);
+}
+
+#[test]
+#[should_panic(expected = "not met within 5 s")]
+fn known_issue_a_dead_unit_does_not_delay_the_trip_of_a_healthy_one_behind_a_slow_bridge() {
+    let (mut simulation, _tasks) = start_beside_dead_unit(Duration::from_secs(2));
+    simulation.run_for(1.0);
+    simulation.dispatch_power(0.0, TRIP);
+    simulation.wait_for_integer(5.0, "802.SetOp", DISCONNECT);
+}
+
 /// A bridge serves one request at a time, so each probe of the dead unit holds back the reads of the healthy one.
 #[test]
 #[should_panic(expected = "the healthy unit has lost its power")]
 fn known_issue_a_dead_unit_does_not_interrupt_a_healthy_one_behind_a_slow_bridge() {
-    let mut simulation = Simulation::start_at_power(&create_table(""));
-    simulation.get_equipment().connection_count_max = 8;
-    let (group, sensor) =
-        (Arc::new(create_groups(&create_table("unit_ids = [2]")).1.remove(0)), &mut GatewaySensor::new(PERIOD));
-    let poller = Poller::new(sensor, &group, &simulation.records[0], &[0].into(), &simulation.limit_source);
-    let _task = simulation.runtime.block_on(async { NodeTask::start_cycles(poller, &group, &simulation.records[0]) });
-    simulation.get_equipment().dead_unit = Some((2, Duration::from_millis(300)));
+    let (mut simulation, _tasks) = start_beside_dead_unit(Duration::from_millis(300));
     simulation.run_for(30.0);
     simulation.wait_for_power(POWER_KW);
     simulation.take_powers_kw();
