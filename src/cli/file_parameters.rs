@@ -86,7 +86,9 @@ fn check_running_parameters(configuration: &Configuration, loops: impl Iterator<
 pub fn follow_file(outcome: &ApplyOutcome, key: &SecretKey, output: &mut dyn Write) -> Result<bool> {
     let ApplyOutcome { configuration, parameter_change, .. } = outcome;
     let has_parameters = !configuration.cluster.program.get_parameters().is_empty();
-    if !has_parameters && configuration.controller_library.is_none() {
+    // The former controller may have had parameters.
+    let keeps_values = parameter_change.has_conversion && parameter_change.retention != Some(Retention::Nothing);
+    if !has_parameters && !keeps_values && configuration.controller_library.is_none() {
         return Ok(true);
     }
     let loops = &Vec::from_iter(configuration.get_loops());
@@ -101,14 +103,16 @@ pub fn follow_file(outcome: &ApplyOutcome, key: &SecretKey, output: &mut dyn Wri
     // Loops that do not run yet get the file's values if they start without a state, or convert it.
     let unreachable_loops = plan.list_failures().filter(|(_, outcome)| matches!(outcome, Outcome::Unreachable { .. }));
     let unreachable_loops = Vec::from_iter(unreachable_loops.map(|(loop_id, _)| loop_id));
-    if has_parameters && !unreachable_loops.is_empty() {
+    if !unreachable_loops.is_empty() {
         let loops = describe_loops(configuration, &unreachable_loops);
-        writeln!(output, "If you have edited parameters of {loops}, run `apply` again once they run.")?;
-        if parameter_change.has_conversion && parameter_change.retention != Some(Retention::Nothing) {
+        if has_parameters {
+            writeln!(output, "If you have edited parameters of {loops}, run `apply` again once they run.")?;
+        }
+        if keeps_values {
             writeln!(
                 output,
-                "Their parameters from `set` are unchecked. A loop whose values the new controller or period refuses fails its \
-                 steps until `set` or `rollback --to-file` corrects them."
+                "The parameters from `set` of {loops} are unchecked. A loop whose values the new controller or period refuses \
+                 fails its steps until `set` or `rollback --to-file` corrects them."
             )?;
         }
     }

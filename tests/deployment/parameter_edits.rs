@@ -30,6 +30,13 @@ impl Site {
         assert!(text.contains(expected), "{arguments}: expected {expected:?} in {text}");
     }
 
+    /// Replaces `former_library` while the nodes are stopped, and keeps the commands.
+    fn apply_library_offline(&self, former_library: &str, library: &str) -> String {
+        fs::copy(self.get_path("quorumloop.toml"), self.get_path("former.toml")).unwrap();
+        self.edit_configuration(former_library, library);
+        self.run_command("apply --keep commands --from former.toml", 0)
+    }
+
     /// Pauses an `apply` once the nodes have its file, until `interrupt` has returned.
     fn interrupt_apply(&self, interrupt: impl FnOnce()) {
         let mut process = self.create_command("apply").stdout(Stdio::piped()).spawn().unwrap();
@@ -150,6 +157,61 @@ fn discarding_the_controllers_states_keeps_the_values_of_a_set() {
         site.run_command("reset --all", 0);
         wait_until("the restored gains", || site.read_programs().to_string().contains("gain") == (gain == 7.0));
     }
+}
+
+#[test]
+fn replicas_refuse_an_offline_conversion_that_would_discard_the_values_of_a_set() {
+    for library in ["libfirst.so", "libsecond.so"] {
+        let mut site = Site::start_integrators(2, "");
+        site.run_command("deploy libsecond.so --all", 0);
+        site.run_command("set --loop 1 gain=7", 0);
+        site.compile_integrator("other", &["VERSION 3"]);
+        site.stop_all_nodes(Signal::TERM);
+        site.apply_library_offline("libfirst.so", "libother.so");
+        let output = site.create_command("replica replica0").output().unwrap();
+        let text = String::from_utf8_lossy(&output.stderr);
+        assert!(text.contains("site0/1 would keep its commands, and lose its values of gain"), "{text}");
+
+        site.apply_library_offline("libother.so", library);
+        site.start_nodes();
+        let expected = json!([[1], 2, { "gain": 7.0 }]);
+        wait_until("loop 1 has its gain", || site.read_programs().as_array().unwrap().contains(&expected));
+    }
+}
+
+#[test]
+fn a_set_must_be_valid_at_a_deferred_period() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    site.edit_configuration("period_us = 20000", "period_us = 40000");
+    site.run_command("apply --defer", 0);
+    site.expect_refusal("set --all reading_age_max_ms=50", "must also be valid at the period");
+    site.run_command("set --all reading_age_max_ms=200", 0);
+}
+
+#[test]
+fn a_set_is_refused_while_another_controller_is_deferred() {
+    let site = Site::start_integrators(1, "");
+    site.edit_configuration("libfirst.so", "libsecond.so");
+    site.run_command("apply --defer", 0);
+    site.expect_refusal("set --all gain=7", "is stored and has not run yet");
+    site.run_command("apply --allow-restart", 0);
+    site.wait_for_recovery();
+    site.run_command("set --all gain=7", 0);
+}
+
+#[test]
+fn an_offline_change_to_a_controller_without_parameters_names_the_unchecked_values() {
+    let mut site = Site::start_integrators(1, "");
+    site.compile_library(
+        "other",
+        &SOURCE
+            .replace("quorumloop_get_parameters", "get_unused_parameters")
+            .replace("quorumloop_apply_parameters", "apply_unused_parameters"),
+    );
+    site.stop_all_nodes(Signal::TERM);
+    let output = site.apply_library_offline("libfirst.so", "libother.so");
+    assert!(output.contains("The parameters from `set` of loop 0 are unchecked"), "{output}");
 }
 
 #[test]

@@ -42,6 +42,11 @@ impl ProgramArtifact {
         self.setup.controller.is_some() || self.setup.parameters != self.file_parameters
     }
 
+    /// Lists the parameters to which a command has given another value than the file.
+    pub fn list_overridden_names(&self) -> Vec<String> {
+        list_edits(&self.file_parameters, &self.setup.parameters).into_keys().collect()
+    }
+
     /// Returns it with the `stated_defaults` of the file that the loop has followed, unless it has them. It describes the same
     /// program, whose stated values then also hold under a controller with other defaults.
     #[must_use]

@@ -21,6 +21,7 @@ mod simulated_devices;
 mod startup;
 mod stolen_time;
 mod storage;
+mod stored_programs;
 mod stored_state;
 #[allow(unsafe_code)]
 mod system;
@@ -50,6 +51,7 @@ pub use simulated_devices::{SimulatedActuator, SimulatedSensors};
 pub use startup::{NodeSettings, OpenNode, StartupError, open_successor, raise_descriptor_limit, reserve_descriptors};
 pub use stolen_time::{StolenTimeMeter, read_thread_cpu_time};
 pub use storage::{CheckpointFile, CheckpointStore, FileUpdates, InitialStart, SAVE_INTERVAL, StorageError};
+pub use stored_programs::{ARTIFACT_DIRECTORY_NAME, FIRST_VERSION_WITH_PROGRAMS};
 pub use stored_state::{
     StateLoss, StoredState, describe_conversion_failure, load_stored_state, read_stored_generation,
 };

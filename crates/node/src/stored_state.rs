@@ -2,6 +2,7 @@
 //! `docs/stored-state.md` has the rules.
 
 use crate::checkpoint_writer::{Preparation, read_saved_generation};
+use crate::stored_programs::describe_discarded_parameters;
 use crate::{CheckpointFile, CheckpointWriter, InitialStart, SavedPeriods, StorageError, read_join_certificates};
 use quorumloop_controller::{ControllerRevision, ConversionError};
 use quorumloop_engine::{
@@ -241,7 +242,7 @@ fn list_stored_predecessors(file: &CheckpointFile, node: &Node, present: &Layout
 }
 
 /// Gives `node` what it needs to open the certificates of `file`, and returns those that it can open.
-fn take_over_file(node: &mut Node, file: &CheckpointFile) -> Result<StoredState, StorageError> {
+fn take_over_file(node: &mut Node, file: &CheckpointFile, data_directory: &Path) -> Result<StoredState, StorageError> {
     let (cluster, signing_keys) = (node.cluster.clone(), node.list_signing_keys());
     let present = cluster.get_layout();
     let (predecessors, stored_keys) =
@@ -287,6 +288,12 @@ fn take_over_file(node: &mut Node, file: &CheckpointFile) -> Result<StoredState,
             invalid_count += 1;
             continue;
         }
+        let predecessors = node.handover.as_ref().map_or(&[][..], |handover| handover.get_predecessors(shard.id));
+        if let Some(cause) =
+            describe_discarded_parameters((&cluster, predecessors), (loop_id, bytes), state, data_directory)
+        {
+            return Err(StorageError::Refused(cause));
+        }
         cluster.program.write_initial_state(loop_id, initial_state);
         stored.started_loops.extend((state != initial_state).then_some(loop_id));
         stored.file.certificates.insert(loop_id, bytes.into());
@@ -327,7 +334,7 @@ pub fn load_stored_state(
     let file = &if is_restored { CheckpointFile::default() } else { file };
     let mut joined_file = file.clone();
     read_join_certificates(node, data_directory, &mut joined_file.certificates);
-    let mut stored = take_over_file(node, &joined_file)?;
+    let mut stored = take_over_file(node, &joined_file, data_directory)?;
 
     let predecessors = file.predecessors.iter().map(|predecessor| &predecessor.layout);
     let layouts = Vec::from_iter(file.layout.iter().chain(predecessors).chain(&stored.file.layout));

@@ -328,7 +328,7 @@ impl<'a> Intake<'a> {
             let permission = get_program_permission(&program.get_artifact(loop_id));
             self.operator.check_permission(permission, Some(self.node.cluster.get_loop_name(loop_id).site_id))?;
             program.check_parameters()?;
-            self.context.check_controller_switch(former, &program)?;
+            self.context.check_controller_switch(loop_id, former, &program)?;
             if program.find_controller_hash() != former.find_controller_hash() {
                 self.node.cluster.program.check_value_names(&program)?;
             }

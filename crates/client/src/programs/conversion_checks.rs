@@ -5,7 +5,7 @@ use crate::dispatch::describe_loops;
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_configuration::{Configuration, FileParameters};
 use quorumloop_controller::commands::ProgramOrigin;
-use quorumloop_controller::{ParameterValues, ProgramArtifact, Retention, list_edits};
+use quorumloop_controller::{ParameterValues, ProgramArtifact, Retention};
 use quorumloop_wire::LoopId;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -70,12 +70,12 @@ impl SwitchPlan<'_> {
             match *origin {
                 ProgramOrigin::File => continue,
                 ProgramOrigin::Controller(fingerprint) if fingerprint != program.get_fingerprint() => {
-                    let own_values = list_edits(&present.file_parameters, &present.setup.parameters);
-                    if retention == Some(Retention::Commands) && !own_values.is_empty() {
+                    let names = present.list_overridden_names();
+                    if retention == Some(Retention::Commands) && !names.is_empty() {
                         bail!(
                             "{name} would lose its values of {} with its deployed controller. First run `quorumloop deploy` with \
                              the file's controller, or `quorumloop rollback --to-file`",
-                            Vec::from_iter(own_values.into_keys()).join(", ")
+                            names.join(", ")
                         );
                     }
                     continue;

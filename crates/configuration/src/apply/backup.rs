@@ -15,6 +15,7 @@ use crate::{Configuration, NodeKind};
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_controller::{ArtifactHash, ProgramArtifact};
 use quorumloop_engine::{CertificateOpener, Layout, Sites};
+pub use quorumloop_node::ARTIFACT_DIRECTORY_NAME;
 use quorumloop_node::{create_directory_durably, sync_parent_directory, write_atomically};
 use quorumloop_wire::{Certificate, ClusterId, Keyring, LoopId, NodeId, QUORUM_SIZE, SecretKey, WEAK_QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
@@ -24,8 +25,6 @@ use std::time::{Duration, Instant};
 
 const VERSION: u32 = 1;
 const STATES_FILE_NAME: &str = "states.json";
-/// Has a file for each artifact, in a backup, in a replica's data directory, and beside a restored configuration.
-pub const ARTIFACT_DIRECTORY_NAME: &str = "artifacts";
 const CONFIGURATION_FILE_NAME: &str = "quorumloop.toml";
 /// Files beside the configuration that the nodes need, if they exist.
 const OPTIONAL_FILE_NAMES: [&str; 1] = ["equipment.toml"];

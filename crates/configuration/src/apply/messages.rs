@@ -8,7 +8,7 @@ use crate::management::{Handlers, Request};
 use crate::{Configuration, NodeConfiguration, NodeKind};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use quorumloop_engine::{Acknowledgement, Shard, hash_state};
+use quorumloop_engine::{Acknowledgement, Layout, Shard, hash_state};
 use quorumloop_node::{CheckpointFile, CurrentHost, write_join_certificates};
 use quorumloop_wire::{ClusterId, LoopId, SecretKey, ShardId};
 use serde::de::DeserializeOwned;
@@ -265,11 +265,11 @@ impl ConfigurationStore {
         self.get_newest_file().is_ok_and(|file| file.plan.generation > plan.generation)
     }
 
-    /// True if the node has stored a generation after `running` that converts the loops' states.
-    pub fn has_deferred_conversion(&self, running: &Plan) -> bool {
+    /// Returns the layout of a stored generation after `running`, if that converts the loops' states.
+    pub fn find_deferred_layout(&self, running: &Plan) -> Option<Layout> {
         let get_layout = |plan: &Plan| plan.descriptors[0].get_layout();
         let newest = self.get_newest_file().ok().filter(|file| file.plan.generation > running.generation);
-        newest.is_some_and(|file| !get_layout(&file.plan).has_same_program(&get_layout(running)))
+        newest.map(|file| get_layout(&file.plan)).filter(|layout| !layout.has_same_program(&get_layout(running)))
     }
 
     /// A host that got `file` would start the node in an empty directory, without any command or trip.

@@ -15,14 +15,11 @@ use quorumloop_controller::{
     ArtifactHash, LoopSetup, ParameterValues, Program, ProgramArtifact, Registration, Registry, Retention, list_edits,
     partition_by_defaults,
 };
-use quorumloop_node::{create_directory_durably, read_system_clock, write_atomically};
+use quorumloop_node::{FIRST_VERSION_WITH_PROGRAMS, create_directory_durably, read_system_clock, write_atomically};
 use quorumloop_wire::{LoopId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
-
-/// A state of an earlier checkpoint version names no program.
-const FIRST_VERSION_WITH_PROGRAMS: u32 = 5;
 
 pub struct RestoredPrograms<'a> {
     backup: &'a Backup,

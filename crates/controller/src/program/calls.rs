@@ -146,8 +146,9 @@ impl Program {
     pub(super) fn call_apply_parameters(
         &self,
         parameter_set: ParameterSet,
+        period_ns: i64,
     ) -> Result<Result<Arc<LoopProfile>, ParameterError>, SwitchError> {
-        let context = StepContext { period_ns: self.get_period_ns(), ..Default::default() };
+        let context = StepContext { period_ns, ..Default::default() };
         let (frames, mut answer) = ([parameter_set.values.as_bytes(), &[], &[], &[], &[]], [0; ANSWER_SIZE]);
         let mut call_function = || {
             let mut steps = [Step::new(context, frames, &mut answer, &mut [])];

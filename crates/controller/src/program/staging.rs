@@ -137,6 +137,12 @@ impl Program {
         refusal.map_or(Ok(()), |reason| Err(SwitchError::Parameters(reason)))
     }
 
+    /// Fails if the controller refuses the parameters of `loop_id` at `period_ns`.
+    pub fn check_parameters_at_period(&self, loop_id: u32, period_ns: i64) -> Result<(), SwitchError> {
+        let result = self.call_apply_parameters(self.get_profile(loop_id).parameter_set.clone(), period_ns)?;
+        result.map(drop).map_err(|ParameterError(reason)| SwitchError::Parameters(reason))
+    }
+
     pub(super) fn compile_program(&self, artifact: &ProgramArtifact) -> Result<Arc<Self>, SwitchError> {
         let find_controller = |hash| {
             self.table.entries.load().controllers.get(&hash).cloned().ok_or(SwitchError::MissingController(hash))
@@ -156,7 +162,7 @@ impl Program {
         artifact: &ProgramArtifact,
     ) -> Result<Result<Arc<LoopProfile>, ParameterError>, SwitchError> {
         let profile = match ParameterSet::new(&self.law.parameters, &[&artifact.setup.parameters]) {
-            Ok(parameter_set) => self.call_apply_parameters(parameter_set)?,
+            Ok(parameter_set) => self.call_apply_parameters(parameter_set, self.get_period_ns())?,
             Err(error) => Err(error),
         };
         Ok(profile.and_then(|profile| self.check_static_variables(&profile).map(|()| profile)))

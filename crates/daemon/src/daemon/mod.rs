@@ -386,7 +386,7 @@ impl Daemon {
             presence_file::start_thread(&data_directory, telemetry.observer.clone()).map_err(classify_system_error)?;
             let (store, running) = (self.reloader.store.clone(), configuration.clone());
             let context = ServiceContext {
-                has_deferred_conversion: Arc::new(move || store.has_deferred_conversion(&running.lock().plan)),
+                find_deferred_layout: Arc::new(move || store.find_deferred_layout(&running.lock().plan)),
                 data_directory,
                 read_node: Arc::new(move || host.get_host().get_node().clone()),
                 read_configuration: Arc::new(move || configuration.lock().clone()),
