@@ -3,6 +3,6 @@
 - **Found by:** an independent test of f7171915.
 - **Symptom:** a revoked key stayed valid while it sent its file slowly, or the file took 4.5 GiB.
 - **Cause:** it was read alone, so no peer bounded its time or its size.
-- **Fix:** a running file needs 2 holders, so one replica is not asked, and a single answer is not parsed.
-- **Test:** `one_replica_that_claims_an_earlier_generation_is_not_asked_for_its_running_file`.
-- **Cost:** none.
+- **Fix:** a running file needs 2 holders, so one claim is ignored. With more, all running replicas are read, which bounds the liars of different shards too.
+- **Test:** `a_liar_of_an_earlier_generation_with_an_endless_running_file_keeps_no_key_valid`.
+- **Cost:** one more download from each replica while a change is deferred.

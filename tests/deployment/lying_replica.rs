@@ -187,18 +187,21 @@ fn commands_work_beside_a_replica_that_sends_an_endless_file_slowly() {
 }
 
 #[test]
-fn one_replica_that_claims_an_earlier_generation_is_not_asked_for_its_running_file() {
+fn a_liar_of_an_earlier_generation_with_an_endless_running_file_keeps_no_key_valid() {
     let mut site = Site::new(1);
     site.start_nodes();
     site.run_command("key add alice --actions trip", 0);
     site.run_command("apply", 0);
-    let download_count = Arc::new(Mutex::new(0));
-    let counter = download_count.clone();
-    site.start_liar(move |name, arguments| {
-        *counter.lock().unwrap() += usize::from(arguments["selects_running"] == true);
+    fs::copy(site.get_path("quorumloop.toml"), site.get_path("former.toml")).unwrap();
+    site.start_liar(|name, arguments| {
+        if arguments["selects_running"] == true {
+            std::thread::sleep(Duration::from_secs(3));
+            return json!({ "Ok": "00".repeat(1 << 20) });
+        }
         if name == "generation" { create_generation_report(Some(0)) } else { json!({ "Err": "no" }) }
     });
     site.run_command("key revoke alice", 0);
-    run_with_timeout(&mut site.create_command("apply --dry-run"));
-    assert_eq!(*download_count.lock().unwrap(), 0);
+    site.run_command("apply", 1);
+    let output = site.run_command("trip --all --key-file keys/alice.key --config former.toml", 1);
+    assert!(output.contains("revoked or unknown"), "{output}");
 }

@@ -9,7 +9,7 @@ use crate::management::{NodeReader, ReadLimits, read_from_cluster_nodes, repeat_
 use crate::{Configuration, NodeConfiguration};
 use anyhow::{Result, ensure};
 use quorumloop_controller::STATE_SIZE_MAX;
-use quorumloop_wire::{Certificate, ClusterId, LoopId, PublicKey, SecretKey, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{Certificate, ClusterId, LoopId, PublicKey, SecretKey};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -53,24 +53,16 @@ pub fn find_applied_table(text: &str) -> Option<AppliedTable> {
 }
 
 /// Returns the file of each of `replicas`, if `operator_key` has signed its table `applied` or another replica has the same table.
-/// A running file counts only with 2 holders, so one replica is not asked for it: no peer would bound its time and its size.
 pub fn download_texts(
     cluster_id: &ClusterId,
     operator_key: &PublicKey,
     replicas: &[&NodeConfiguration],
     selects_running: bool,
 ) -> Vec<Option<String>> {
-    let has_peers = |count: usize| !selects_running || count >= WEAK_QUORUM_SIZE;
-    if !has_peers(replicas.len()) {
-        return vec![None; replicas.len()];
-    }
     let read_text =
         |reader: &NodeReader| read_chunks(selects_running, FILE_SIZE_MAX, |request| reader.send_request(request));
     let results = read_from_cluster_nodes(cluster_id, replicas, |_| 0, READ_LIMITS, read_text);
     let mut sizes = Vec::from_iter(results.iter().flatten().map(String::len));
-    if !has_peers(sizes.len()) {
-        return vec![None; replicas.len()];
-    }
     sizes.sort_unstable();
     let size_max = sizes.iter().nth_back(1).map_or(FILE_SIZE_MAX, |&size| compute_plausible_size(size));
     let texts = Vec::from_iter(results.into_iter().map(|result| result.ok().filter(|text| text.len() <= size_max)));

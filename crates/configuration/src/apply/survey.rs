@@ -228,10 +228,16 @@ impl<'a> Survey<'a> {
         let is_behind = |view: &&NodeView| {
             view.node.kind == NodeKind::Replica && view.find_running_generation().is_some_and(|it| it < generation)
         };
-        let replicas = Vec::from_iter(self.views.iter().filter(is_behind).map(|view| view.node));
+        let behind_replicas = Vec::from_iter(self.views.iter().filter(is_behind).map(|view| view.node));
+        if behind_replicas.len() < WEAK_QUORUM_SIZE {
+            return None;
+        }
+        // Those may all be the liars of different shards, so the others are read too, and bound their time and their size.
+        let running_views = self.views.iter().filter(|view| view.is_running && view.node.kind == NodeKind::Replica);
+        let replicas = Vec::from_iter(running_views.map(|view| view.node));
         let parse_file = |(replica, text): (&&'a NodeConfiguration, Option<String>)| {
             let file = AppliedFile::parse_text(&text?).ok()??;
-            (file.plan.generation < generation).then_some((&*replica.name, file))
+            (file.plan.generation < generation && behind_replicas.contains(replica)).then_some((&*replica.name, file))
         };
         let texts = download_texts(self.cluster_id, &self.operator_key, &replicas, true);
         let files = Vec::from_iter(replicas.iter().zip(texts).filter_map(parse_file));
