@@ -7,3 +7,7 @@
   stand in for a missing entry.
 - **Test:** `test_only_a_repeated_switch_may_keep_the_program`.
 - **Cost:** None.
+
+A review also found that an `unrecorded command` with the key `(unknown)` matched any request, any number of times. Now it needs a request of its own, with its
+period and its action, after whose start 2 replicas have lost a disk or were killed beyond the fault limit
+(`test_an_unrecorded_command_needs_a_request_of_its_own_and_two_lost_records`).

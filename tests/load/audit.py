@@ -1,16 +1,18 @@
 """Checks the exports of `audit` and `telemetry` against the requests and the outputs."""
 
 import re
+import signal
 from collections import defaultdict
 from datetime import datetime
 
 from commands import NEVER_IN_FORCE, Operation
 from outputs import CHAIN, PERIOD, TRIPPED, VALUE_MAX, Output
-from record import Event, Record
+from record import NEVER, Event, Record
 
 # The start of an entry's action. Those of the switches depend on what the loop has had before.
 ACTION_TEXTS = {"cancel": "cancel-pending", "load": "schedule load", "clear": "schedule clear"}
 SWITCH_TEXTS = ("set ", "deploy ", "rollback", "roll back", "switch ")
+UNRECORDED_TEXT = "unrecorded command"
 
 
 def is_entry_of(entry: Event, request: Event) -> bool:
@@ -40,8 +42,8 @@ def check_audit_log(record: Record, operations: defaultdict[int, list[Operation]
         for entry in event["output"]["entries"]:
             for loop in entry["loops"]:
                 entries[loop].append(entry)
-                if not entry["only_reporter"]:
-                    check_entry(record, event, entry, operations[loop])
+        for loop, loop_entries in entries.items():
+            check_entries(record, event, [it for it in loop_entries if not it["only_reporter"]], operations[loop])
         # Only 2 replicas need to have had a command. If one loses its disk, no other copies the entry from the second.
         last_loss = max(
             (
@@ -61,22 +63,57 @@ def check_audit_log(record: Record, operations: defaultdict[int, list[Operation]
                     record.report("command missing from the audit log", operation.event["time"], text, not is_lost)
 
 
-def check_entry(record: Record, event: Event, entry: Event, operations: list[Operation]) -> None:
-    """`entry` is not marked as unverified."""
-    requests = [operation for operation in operations if is_entry_of(entry, operation.event)]
-    if entry["action"].startswith("unrecorded command"):
-        # The replicas know it only from a receipt, which has neither the key nor the kind.
-        requests = [it for it in operations if entry["key"] in ("(unknown)", it.event["key"])]
-    if entry["action"] == "keep the program":
+def can_lose_records(record: Record, begin: int, end: int) -> bool:
+    """An entry needs 2 replicas that have lost its record: with their disks, or by a crash beyond the fault limit."""
+    kills = [it for it in record.select_events("stop") if it["signal"] == signal.SIGKILL]
+    faults = [it for it in kills if not record.find_phase(it["time"])["is_within_limit"]] + record.select_events("disk")
+    return len({it["node"] for it in faults if begin < it["time"] < end and it["node"].startswith("replica")}) >= 2
+
+
+def is_receipt_of(entry: Event, operation: Operation) -> bool:
+    """`entry` is an unrecorded command. It has a key and an action only if the loop's state shows them."""
+    _, _, action = entry["action"].partition(": ")
+    if action and not is_entry_of({"key": operation.event["key"], "action": action}, operation.event):
+        return False
+    if entry["result"] == "in_effect" and entry["period"] > operation.last_period:
+        return False
+    return entry["key"] in ("(unknown)", operation.event["key"])
+
+
+def list_requests(record: Record, event: Event, entry: Event, operations: list[Operation]) -> list[Operation]:
+    """Returns those of `operations` from which `entry`, of the audit `event`, can be."""
+    if entry["action"].startswith(UNRECORDED_TEXT):
+        requests = [it for it in operations if is_receipt_of(entry, it)]
+        requests = [it for it in requests if can_lose_records(record, it.event["started_at"], event["time"])]
+    elif entry["action"] == "keep the program":
         requests = [it for it in operations if entry["key"] == it.event["key"] and is_repeated_switch(it, operations)]
-    if entry["result"] == "in_effect":
-        # Steps that were then lost can have had a command that the client reports as cancelled.
-        requests = [
-            it for it in requests if it.outcome not in NEVER_IN_FORCE[:2] and it.first_period - 50 <= entry["period"]
-        ]
-    if not requests:
-        text = re.sub(r"'names': \[.*?\], ", "", str(entry))
-        record.report("audit entry without a request", event["time"], text[:300])
+    else:
+        requests = [it for it in operations if is_entry_of(entry, it.event)]
+    if entry["result"] != "in_effect":
+        return requests
+    # Steps that were then lost can have had a command that the client reports as cancelled.
+    return [it for it in requests if it.outcome not in NEVER_IN_FORCE[:2] and it.first_period - 50 <= entry["period"]]
+
+
+def check_entries(record: Record, event: Event, entries: list[Event], operations: list[Operation]) -> None:
+    """`entries` are those of one loop that are not marked as unverified."""
+    effects = [it for it in entries if it["result"] == "in_effect"]
+
+    def has_recorded_effect(operation: Operation) -> bool:
+        return any(it["period"] == operation.effect and is_entry_of(it, operation.event) for it in effects)
+
+    unassigned = list(operations)
+    # An entry with an action has the fewest candidates. Each takes the request that ends first.
+    for entry in sorted(entries, key=lambda it: (": " not in it["action"], it.get("period", NEVER))):
+        if entry["action"].startswith(UNRECORDED_TEXT):
+            requests = [it for it in list_requests(record, event, entry, unassigned) if not has_recorded_effect(it)]
+            assigned = min(requests, key=lambda it: it.last_period, default=None)
+            unassigned = [it for it in unassigned if it is not assigned]
+        else:
+            requests = list_requests(record, event, entry, operations)
+        if not requests:
+            text = re.sub(r"'names': \[.*?\], ", "", str(entry))
+            record.report("audit entry without a request", event["time"], text[:300])
 
 
 def check_telemetry(record: Record, outputs: list[list[Output]]) -> None:

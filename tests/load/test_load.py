@@ -10,12 +10,12 @@ from pathlib import Path
 
 import pytest
 
-from audit import check_entry
+from audit import check_entries
 from check import TIMING_RULES, check_run
 from commands import Operation
 from falsifications import FALSIFICATIONS, write_falsified_record
 from outputs import GAP, Output, check_restored_state
-from record import NEVER, Record
+from record import NEVER, Event, Record
 
 EXPECTED_RULES = {
     "second_frame": "two frames for one period",
@@ -124,8 +124,31 @@ def test_only_a_repeated_switch_may_keep_the_program(changed_run: Future[Path]) 
     entry = {"action": "keep the program", "key": "operator", "result": "in_effect", "period": 100}
     cases = [(create_switch(1, 10), 0), (create_switch(2, 10), 1), (create_switch(1, 10, "other"), 2)]
     for second, expected_count in [*cases, (create_switch(1, 200), 3)]:
-        check_entry(record, {"time": record.origin}, entry, [first, second])
+        check_entries(record, {"time": record.origin}, [entry], [first, second])
         assert len(record.violations["audit entry without a request"]) == expected_count
+
+
+def test_an_unrecorded_command_needs_a_request_of_its_own_and_two_lost_records(changed_run: Future[Path]) -> None:
+    record = Record(changed_run.result(), "")
+    trip = Operation({"action": "trip", "key": "operator", "started_at": 10}, "in_effect", 100, 90, 100, NEVER)
+    entry = {"action": "unrecorded command", "key": "(unknown)", "result": "in_effect", "period": 100}
+    kills = [{"kind": "stop", "node": f"replica{index}", "signal": 9, "time": 20} for index in range(2)]
+
+    def count_violations(entries: list[Event], faults: list[Event], is_within_limit: bool = False) -> int:
+        record.phases = [{"begin": 0, "time": 30, "faults": [], "is_within_limit": is_within_limit}]
+        record.events, record.phase_begins = faults, [0]
+        check_entries(record, {"time": 40}, entries, [trip])
+        return len(record.violations.pop("audit entry without a request", []))
+
+    assert count_violations([entry], kills) == 0
+    assert count_violations([entry], [kill | {"kind": "disk"} for kill in kills], is_within_limit=True) == 0
+    assert count_violations([entry], kills, is_within_limit=True) == 1
+    for faults in ([], kills[:1], [it | {"signal": 15} for it in kills], [it | {"time": 5} for it in kills]):
+        assert count_violations([entry], faults) == 1, faults
+    for second_entry in (entry, entry | {"action": "trip", "key": "operator"}):
+        assert count_violations([entry, second_entry], kills) == 1, second_entry
+    for edit in ({"period": 101}, {"key": "other"}, {"action": "unrecorded command: dispatch tag=1 latch=0"}):
+        assert count_violations([entry | edit], kills) == 1, edit
 
 
 def check_falsified_run(directory: Path, mutation: str) -> tuple[set[str], str]:
