@@ -205,3 +205,21 @@ fn a_liar_of_an_earlier_generation_with_an_endless_running_file_keeps_no_key_val
     let output = site.run_command("trip --all --key-file keys/alice.key --config former.toml", 1);
     assert!(output.contains("revoked or unknown"), "{output}");
 }
+
+#[test]
+fn one_claim_of_an_earlier_generation_starts_no_download() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    site.run_command("key add alice --actions trip", 0);
+    site.run_command("apply", 0);
+    let download_count = Arc::new(Mutex::new(0));
+    let counter = download_count.clone();
+    site.start_liar(move |name, arguments| {
+        *counter.lock().unwrap() += usize::from(arguments["selects_running"] == true);
+        if name == "generation" { create_generation_report(Some(0)) } else { json!({ "Err": "no" }) }
+    });
+    site.run_command("key revoke alice", 0);
+    run_with_timeout(&mut site.create_command("apply --dry-run"));
+    // The comparison of the parameters asks every replica once, and waits for none in particular.
+    assert!(*download_count.lock().unwrap() <= 1);
+}
