@@ -215,6 +215,24 @@ fn an_offline_change_to_a_controller_without_parameters_names_the_unchecked_valu
 }
 
 #[test]
+fn a_controller_may_drop_a_parameter_only_if_a_loop_with_a_set_has_its_default() {
+    let mut site = Site::start_integrators(2, "limit = 100");
+    site.run_command("set --all gain=7", 0);
+    site.run_command("set --loop 1 limit=50", 0);
+    site.compile_library("other", &format!("#define VERSION 3\n{SOURCE}").replace(r#"{"limit", "#, r#"{"ceiling", "#));
+    site.stop_all_nodes(Signal::TERM);
+    fs::copy(site.get_path("quorumloop.toml"), site.get_path("former.toml")).unwrap();
+    site.edit_configuration("limit = 100", "");
+    site.edit_configuration("libfirst.so", "libother.so");
+    site.run_command("apply --keep commands --from former.toml --supersede", 0);
+    NODE_NAMES.into_iter().for_each(|name| site.start_node(name));
+    let has_new_output = |loop_id| site.list_integrator_outputs(loop_id).iter().any(|it| it.version == 3.0);
+    site.wait_for_status("refuses the loop's parameters");
+    wait_until("loop 0 runs the new controller", || has_new_output(0));
+    assert!(!has_new_output(1));
+}
+
+#[test]
 fn a_restore_gives_every_loop_the_edits_since_the_backup_and_adapts_its_state() {
     let mut site = Site::start_scaling_integrators("gain = 2");
     site.run_command("set --loop 0 limit=200", 0);

@@ -64,7 +64,10 @@ impl ProgramArtifact {
                 setup.parameters.entry(name.clone()).or_insert(value);
             }
         }
-        Self { history: Some(ProgramHistory { last_change, has_stated_defaults: true }), ..artifact }
+        Self {
+            history: Some(ProgramHistory { last_change, stated_defaults: Some(stated_defaults.clone()) }),
+            ..artifact
+        }
     }
 
     /// Returns the successor that has each value which a file that states `stated` has edited, or `None` if the loop needs no switch.
@@ -78,7 +81,11 @@ impl ProgramArtifact {
         let (_, stated_defaults) = partition_by_defaults(stated, defaults);
         // A conversion gives a loop without values of its own the new file's, so the former file says nothing about it.
         let former_defaults = former_defaults.filter(|_| self.differs_from_file());
-        let present = self.with_stated_defaults(former_defaults.unwrap_or(&stated_defaults));
+        let mut present = self.with_stated_defaults(former_defaults.unwrap_or(&stated_defaults));
+        // The successor takes over this history.
+        if let Some(history) = &mut present.history {
+            history.stated_defaults = Some(stated_defaults);
+        }
         let parameters = edit_parameters(&present.setup.parameters, &list_edits(&present.file_parameters, stated));
         let has_same_values = match self.setup.controller {
             Some(_) => parameters == self.setup.parameters,
@@ -105,7 +112,7 @@ impl ProgramArtifact {
         if let Some(change) = &mut last_change {
             change.former_setup.controller.take_if(|hash| Some(*hash) == self.setup.controller);
         }
-        let history = ProgramHistory { last_change, has_stated_defaults: self.has_stated_defaults() };
+        let history = ProgramHistory { last_change, stated_defaults: self.find_stated_defaults().cloned() };
         Self { setup: LoopSetup { controller: None, ..self.setup.clone() }, history: Some(history), ..self.clone() }
     }
 }

@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ArtifactHash, PARAMETER_COUNT_MAX, ParameterValues, Retention};
+use crate::{ArtifactHash, PARAMETER_COUNT_MAX, Parameter, ParameterValues, Retention};
 
 /// The first bytes of a [`ProgramArtifact`].
 pub const PROGRAM_MAGIC: &[u8] = b"quorumloop-program-";
@@ -34,13 +34,14 @@ pub struct LastChange {
     pub retention: Option<Retention>,
 }
 
-/// What only later commands read. No step depends on it.
+/// What later commands and controllers need to know about a loop's past.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ProgramHistory {
     /// It is older than the switch to this artifact if that has changed no value.
     pub last_change: Option<LastChange>,
-    /// [`ProgramArtifact::file_parameters`] also has the stated values that equal their defaults.
-    pub has_stated_defaults: bool,
+    /// The values that the file states although they equal their defaults. With `None`, they are unknown, and
+    /// [`ProgramArtifact::file_parameters`] lacks them.
+    pub stated_defaults: Option<ParameterValues>,
 }
 
 /// What a loop executes, and what a later change needs to know about its past.
@@ -80,7 +81,7 @@ impl ProgramArtifact {
     pub fn record_change(self, former: &Self, issued_at: i64) -> Self {
         let last_change = Some(LastChange { issued_at, former_setup: former.setup.clone(), retention: self.retention });
         Self {
-            history: Some(ProgramHistory { last_change, has_stated_defaults: former.has_stated_defaults() }),
+            history: Some(ProgramHistory { last_change, stated_defaults: former.find_stated_defaults().cloned() }),
             ..self
         }
     }
@@ -94,9 +95,26 @@ impl ProgramArtifact {
         (change.former_setup != self.setup).then_some(change)
     }
 
-    /// See [`ProgramHistory::has_stated_defaults`].
+    /// See [`ProgramHistory::stated_defaults`].
+    pub fn find_stated_defaults(&self) -> Option<&ParameterValues> {
+        self.history.as_ref()?.stated_defaults.as_ref()
+    }
+
+    /// True if [`Self::file_parameters`] also has the stated values that equal their defaults.
     pub fn has_stated_defaults(&self) -> bool {
-        self.history.as_ref().is_some_and(|history| history.has_stated_defaults)
+        self.find_stated_defaults().is_some()
+    }
+
+    /// Returns the values for a controller that declares `parameters`. The configured controller can have been replaced by one
+    /// without a parameter that the former file has stated at its default, which no operator has tuned. Any other unknown name
+    /// stays and is refused, because it may be a limit.
+    pub fn select_values(&self, parameters: &[Parameter]) -> ParameterValues {
+        let mut values = self.setup.parameters.clone();
+        if let Some(stated_defaults) = self.find_stated_defaults().filter(|_| self.setup.controller.is_none()) {
+            let is_declared = |name: &String| parameters.iter().any(|parameter| parameter.name == *name);
+            values.retain(|name, value| is_declared(name) || stated_defaults.get(name) != Some(value));
+        }
+        values
     }
 
     /// True if the switch to it changes the controller.
@@ -136,7 +154,10 @@ impl ProgramArtifact {
         let last_change = artifact.history.as_ref().and_then(|history| history.last_change.as_ref());
         let setups =
             [&artifact.setup].into_iter().chain(&artifact.previous).chain(last_change.map(|it| &it.former_setup));
-        let mut tables = setups.map(|setup| &setup.parameters).chain([&artifact.file_parameters]);
+        let mut tables = setups
+            .map(|setup| &setup.parameters)
+            .chain([&artifact.file_parameters])
+            .chain(artifact.find_stated_defaults());
         let is_valid =
             |table: &ParameterValues| table.len() <= PARAMETER_COUNT_MAX && table.values().all(|it| it.is_finite());
         (tables.all(is_valid) && artifact.encode() == bytes).then_some(artifact.clone())

@@ -83,7 +83,7 @@ impl SwitchPlan<'_> {
                 _ => {}
             }
             for artifact in [present].into_iter().chain(switches.get(&loop_id).copied()) {
-                let artifact = ProgramArtifact::from_file(artifact.setup.parameters.clone());
+                let artifact = ProgramArtifact::from_file(artifact.select_values(program.get_parameters()));
                 if checked_hashes.insert(artifact.compute_hash()) {
                     program.add_program(&artifact).with_context(|| {
                         format!(

@@ -161,7 +161,7 @@ impl Program {
         &self,
         artifact: &ProgramArtifact,
     ) -> Result<Result<Arc<LoopProfile>, ParameterError>, SwitchError> {
-        let profile = match ParameterSet::new(&self.law.parameters, &[&artifact.setup.parameters]) {
+        let profile = match ParameterSet::new(&self.law.parameters, &[&artifact.select_values(&self.law.parameters)]) {
             Ok(parameter_set) => self.call_apply_parameters(parameter_set, self.get_period_ns())?,
             Err(error) => Err(error),
         };
