@@ -45,6 +45,11 @@ class Operation:
             and (is_delayed or self.duration < NEVER)
         )
 
+    def may_outlast(self, other: "Operation") -> bool:
+        """A client waits for the start of its command, unless it is killed."""
+        is_pending = self.outcome == "killed" and self.first_period > other.last_period
+        return is_pending or bool(self.event["time"] >= other.event["started_at"])
+
     def may_take_effect(self, after: int, until: int) -> bool:
         return self.first_period <= until and self.last_period > after
 
@@ -269,9 +274,7 @@ class LoopCommands:
             time_setting = newest.get("set-time")
             has_time = is_same_epoch or (time_setting and self.is_same_epoch(time_setting.last_period, output))
             has_time = has_time or self.record.has_offered_time(output.epoch, output.period)
-            has_timed_command = any(
-                other.is_timed() and other.event["time"] >= expected.event["started_at"] for other in self.operations
-            )
+            has_timed_command = any(other.is_timed() and other.may_outlast(expected) for other in self.operations)
             if (has_timed_command and not has_time) or self.may_have_effect("trip", expected.last_period, output):
                 return ""
         return "confirmed command not in force"
