@@ -283,9 +283,10 @@ def run_cases(deployment: Deployment, cases: Cases) -> Iterator[Run]:
             vars(loop.equipment).update(attributes)
             stack.enter_context(serve_equipment(loop.equipment, loop.loop_id))
         deployment.commission_equipment()
-        # Commissioning writes to each switch the position that it has.
         for loop in loops:
-            loop.equipment.writes.clear()
+            # Commissioning writes to each switch the position that it has, once. The cases count only later writes.
+            assert [write for write in loop.equipment.writes if write[0] == "802.SetOp"] == [("802.SetOp", CONNECT)]
+            loop.equipment.writes.remove(("802.SetOp", CONNECT))
         stack.enter_context(deployment.run_nodes())
         deployment.run_command("dispatch", "--all", f"active_power_kw={POWER_KW}", "reactive_power_kvar=0", "mode=1")
         with ThreadPoolExecutor(len(cases)) as executor:
