@@ -27,10 +27,7 @@ impl Devices for SimulatedDevices {}
 
 /// Fails if a sensor or actuator node would refuse the tables of its gateways, and so not start again. The nodes
 /// check their own copies of `equipment.toml` too.
-pub(crate) fn check_gateways(configuration: &Configuration) -> Result<()> {
-    let groups = quorumloop_sunspec::list_equipment(configuration)?;
-    if !groups.is_empty() {
-        quorumloop_sunspec::EquipmentFile::read_file(configuration)?.check_groups(&groups)?;
-    }
+pub(crate) fn check_gateways(configuration: &Configuration, base_texts: &[&str]) -> Result<()> {
+    quorumloop_sunspec::Gateway::check_changed_sites(configuration, base_texts)?;
     quorumloop_iec61850::list_buses(configuration).map(drop)
 }

@@ -65,6 +65,23 @@ impl Gateway {
         self.find_records(0).map(drop)
     }
 
+    /// Fails if `next` contradicts the workstation's `equipment.toml`. A site whose actuator node keeps running with the same
+    /// equipment passes, so that no state of that file blocks a key's revocation. `base_texts` are copies of the former file.
+    pub fn check_changed_sites(next: &Configuration, base_texts: &[&str]) -> Result<()> {
+        let check_groups = |groups: &[EquipmentGroup]| match groups {
+            [] => Ok(()),
+            _ => EquipmentFile::read_file(next)?.check_groups(groups),
+        };
+        let mut groups = list_equipment(next)?;
+        // A large file takes long to parse, so only an error needs the former one.
+        let Err(error) = check_groups(&groups) else { return Ok(()) };
+        let Some(Ok(base)) = base_texts.first().map(|text| next.parse_revision(text)) else { return Err(error) };
+        let mut actuator_ids = BTreeSet::from_iter(groups.iter().map(|group| group.site.actuator));
+        actuator_ids.retain(|&node_id| !keeps_node_running(&base, next, &next.get_node(node_id).name).unwrap_or(false));
+        groups.retain(|group| actuator_ids.contains(&group.site.actuator));
+        check_groups(&groups)
+    }
+
     /// Fails if the node `node_name` would not start with `next`, or would no longer drive a loop that it drives with `running`.
     pub fn check_change(running: &Configuration, next: &Configuration, node_name: &str) -> Result<()> {
         let find_gateway = |configuration: &Configuration| match configuration.plan.node_ids.get(node_name) {

@@ -409,7 +409,7 @@ fn apply_revision(
     configuration.check_shard_sizes()?;
     configuration.check_trips()?;
     configuration.check_loops()?;
-    options.check_gateways.map_or(Ok(()), |check_gateways| check_gateways(configuration))?;
+    options.check_gateways.map_or(Ok(()), |check_gateways| check_gateways(configuration, base_texts))?;
     report_plan(base, configuration, replica_texts, notes, output)?;
     if let Some((file, _)) = running.as_ref().filter(|_| running_base.is_none()) {
         writeln!(

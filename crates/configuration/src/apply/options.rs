@@ -48,5 +48,8 @@ pub struct ApplyOptions {
     /// Fails if running loops would refuse the file's parameters. The client crate depends on this one.
     pub check_parameters: Option<ParameterCheck>,
     /// Validates the tables of the gateways, whose crates depend on this one.
-    pub check_gateways: Option<fn(&Configuration) -> Result<()>>,
+    pub check_gateways: Option<GatewayCheck>,
 }
+
+/// Takes the next configuration, and the replicas' texts of the one that it replaces.
+pub type GatewayCheck = fn(&Configuration, &[&str]) -> Result<()>;

@@ -27,7 +27,7 @@ fn check_edit(simulation: &Simulation, original: &str, replacement: &str) -> [Re
     assert!(running.text.contains(original));
     let next = running.parse_revision(&running.text.replacen(original, replacement, 1)).unwrap();
     let results =
-        [file.check_groups(&crate::list_equipment(&next).unwrap()), Gateway::check_change(running, &next, "actuator0")];
+        [Gateway::check_changed_sites(&next, &[&running.text]), Gateway::check_change(running, &next, "actuator0")];
     std::fs::remove_dir_all(running.get_directory()).unwrap();
     results
 }
@@ -67,7 +67,7 @@ fn a_record_without_the_rating_permits_no_higher_limit() {
 fn a_disproven_loop_does_not_block_the_changes_of_other_sites() {
     let mut simulation = commission_rated_equipment();
     simulation.records.iter_mut().for_each(EquipmentRecord::discard_proofs);
-    let [workstation_result, _] = check_edit(&simulation, "limit = 1000", "limit = 1000");
+    let [workstation_result, _] = check_edit(&simulation, "limit = 1000", "limit = 900");
     workstation_result.unwrap();
 }
 
@@ -126,7 +126,18 @@ fn a_disproven_loop_with_two_tables_at_one_address_blocks_no_change() {
     let mut simulation = Simulation::new(&table, &STANDARD_MODELS);
     simulation.commission_equipment(false).unwrap();
     simulation.records.iter_mut().for_each(EquipmentRecord::discard_proofs);
-    check_edit(&simulation, "limit = 2500", "limit = 2500").into_iter().for_each(Result::unwrap);
+    let [workstation_result, _] = check_edit(&simulation, "limit = 2500", "limit = 2400");
+    workstation_result.unwrap();
+}
+
+#[test]
+fn a_record_for_another_table_blocks_only_a_change_of_its_site() {
+    let mut simulation = commission_rated_equipment();
+    simulation.records[0].written_points.clear();
+    check_edit(&simulation, "limit = 1000", "limit = 1000").into_iter().for_each(Result::unwrap);
+    for result in check_edit(&simulation, "limit = 1000", "limit = 900") {
+        assert!(result.unwrap_err().to_string().contains("has not been commissioned"));
+    }
 }
 
 #[test]
