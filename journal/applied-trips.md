@@ -42,6 +42,8 @@ because `trip` can be confirmed sooner than that.
 ## Found by a later test
 
 - `restore` dropped the tags, so a node that missed its trip and the reset refused the restored state. It now keeps the backup's last tag.
-- Of two actuator nodes, the one that was down during a trip ran the old state. A starting node now asks its partner. A node that was only cut off, or whose partner
+- Of two actuator nodes, the one that was down during a trip ran the old state. A starting node now asks its partner.
+  The first version took any higher count, so the history of a node that had missed a `restore` stopped a healthy pair. The tags must now prove that it continues the node's own. A node that was only cut off, or whose partner
   is down at its start, still runs it. An exchange while both run would end that only after some periods of power, and would let one node's outdated history stop a healthy pair.
 - The restore's tag is random. With a constant one, a node that has applied a second restore of one backup would accept the first one's state after its reset.
+- Open: a state from within an earlier trip replaces the later trip that the node has kept. A second return, to a state between the two trips, then runs.

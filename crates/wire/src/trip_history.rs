@@ -33,7 +33,7 @@ impl TripHistory {
         self.0 & IS_TRIPPED != 0
     }
 
-    pub fn get_trip_count(self) -> u32 {
+    fn get_trip_count(self) -> u32 {
         self.0 as u32 & COUNT_MAX
     }
 
@@ -45,6 +45,13 @@ impl TripHistory {
     #[inline]
     pub fn may_follow(self, applied: Self) -> bool {
         self == applied || self.is_tripped() || self.has_last_trip(applied)
+    }
+
+    /// True if this history has a further trip, and its tags prove that it continues `earlier`. A higher count alone can be that of
+    /// an abandoned history.
+    pub fn extends_history(self, earlier: Self) -> bool {
+        self.get_trip_count().checked_sub(earlier.get_trip_count()) == Some(1)
+            && self.get_tags()[1] == earlier.get_tags()[0]
     }
 
     #[cold]
@@ -59,6 +66,17 @@ impl TripHistory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_higher_count_alone_extends_no_history() {
+        let earlier = TripHistory::new(1, false, [10, 0]);
+        for (trip_count, tags, expected) in
+            [(2, [20, 10], true), (2, [20, 11], false), (3, [30, 20], false), (1, [10, 0], false)]
+        {
+            assert_eq!(TripHistory::new(trip_count, true, tags).extends_history(earlier), expected, "tags={tags:?}");
+        }
+        assert!(earlier.extends_history(TripHistory::default()));
+    }
 
     #[test]
     fn an_untripped_history_follows_only_one_whose_last_trip_it_has() {

@@ -63,7 +63,7 @@ pub fn add_trip_handler(handlers: &mut Handlers, current_host: CurrentHost) {
     });
 }
 
-/// Takes over the trips that the partner has applied while `node` was down. Call it before the workers are created.
+/// Takes over a trip that the partner has applied while `node` was down. Call it before the workers are created.
 pub fn adopt_partner_trips(configuration: Arc<Configuration>, node: &Node) -> io::Result<()> {
     let Some(partner) = find_partner(&configuration, node.get_id()) else { return Ok(()) };
     // The request's own timeout does not cover the lookup of the partner's name.
@@ -77,7 +77,7 @@ pub fn adopt_partner_trips(configuration: Arc<Configuration>, node: &Node) -> io
     };
     for (loop_id, trips) in node.list_applied_trips() {
         let history = histories.get(&loop_id).map(|&bits| TripHistory::from_bits(bits)).unwrap_or_default();
-        if history.get_trip_count() > trips.get_history().get_trip_count() {
+        if history.extends_history(trips.get_history()) {
             trips.restore_history(history);
         }
     }
