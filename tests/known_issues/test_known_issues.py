@@ -16,7 +16,7 @@ from host_stalls import StallMonitor
 DIRECTORY = Path(__file__).resolve().parent
 ROOT = DIRECTORY.parents[1]
 BUILD_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve() / "release"
-FIRST_PORT = 12000
+FIRST_PORT = int(os.environ.get("QUORUMLOOP_FIRST_PORT", "12000"))
 PORTS_PER_SCRIPT = 250
 TIMEOUT_S = 400
 ATTEMPT_COUNT = 3
