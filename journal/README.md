@@ -162,6 +162,22 @@ describes the code at the time of writing, and later entries replace some of the
 - [overload-drain](overload-drain.md): why late loops finish their slots before they resume, and why backoff failed.
 - [replica-memory](replica-memory.md): what a replica's resident memory consists of, and how a connection returns its pages.
 
+## Rules from the bugs of cd37a280
+
+- [abandoned-timelines](abandoned-timelines.md): A timeline that was ahead can be abandoned
+- [applied-trips](applied-trips.md): An actuator node runs no state that lacks a trip which it has applied
+- [audit-windows](audit-windows.md): Reading audit logs in bounded memory
+- [fix-review](fix-review.md): What independent tests found in the fixes after cd37a280
+- [grid-frequency](grid-frequency.md): The frequency from Sampled Values
+- [history-repair](history-repair.md): Repairing the history
+- [iec104-fields](iec104-fields.md): Which fields the IEC 104 gateway owns
+- [management-reader](management-reader.md): Reading from replicas of which one may lie
+- [module-tables](module-tables.md): Which tables a module's snapshot may hold
+- [plan-lineage](plan-lineage.md): What a change is planned from
+- [program-history](program-history.md): A program artifact records its history
+- [request-order](request-order.md): Receipts by digest, and the order of requests, in a state of the same size
+- [sunspec-write-rules](sunspec-write-rules.md): SunSpec: one rule for writes, one latch, one validation
+
 ## Bugs
 
 [bugs/](bugs/README.md) has one note per bug: how it showed, its cause, the fix and its test.

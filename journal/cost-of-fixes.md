@@ -47,3 +47,20 @@ The last comparison has three alternating runs each, without a warm-up. The `ben
 | `machine/interference` | 0, 0, 0 | 0, 0, 0 | 358, 307, 317 | 370, 317, 298 |
 
 The medians of `latency/200` and `steps/process-200` are 5% higher, and that of `run` is 1% lower. No `run` had a violation, and its rejoins took at most 13 and 12 periods.
+
+## The fixes after cd37a280
+
+`quorumloop benchmark CASE --duration-s 6 --run-count 1` ran for cd37a280 and 6baf565d in turn, three times each, on an otherwise idle EPYC virtual machine with 32 cores.
+6baf565d has the larger votes, the rule for applied trips, the audit hook and the scheduler's order. Each cell has the three runs.
+
+| Case | Figure | cd37a280 | 6baf565d |
+|---|---|---|---|
+| `work/even` | A replica's work per period, us | 542, 525, 480 | 573, 506, 529 |
+| | Missed, ppm | 1,613, 0, 0 | 0, 0, 0 |
+| `latency/200` | Median latency, us | 343, 356, 369 | 351, 375, 369 |
+| | Work, us | 1,238, 1,316, 1,326 | 1,375, 1,379, 1,486 |
+| | Missed, ppm | 0, 0, 0 | 0, 0, 0 |
+| `machine/4-cores` | Work, us | 574, 561, 730 | 587, 596, 617 |
+| | Missed, ppm | 775, 120, 1,745 | 490, 3, 0 |
+
+Only the work of `latency/200` is outside the former range, by 5% at the median. It was not traced to one change. The run of cd37a280 with 1,613 ppm also reported 968 violations, as many as it had misses.

@@ -331,6 +331,243 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [deadline-16](deadline-16-stale-waiting-step.md): A finished step still counted as waiting
 - [deadline-17](deadline-17-repeated-abort-excuse.md): The checker excused an endless stall after an aborted step
 
+## Bugs of cd37a280, and of their fixes
+
+- [bridge-1](bridge-1-trip-waits-for-bridge.md): A trip waited for a request that a bridge had dropped
+- [bridge-2](bridge-2-response-of-ones.md): One response of 0xFFFF stopped a site until `arm`
+- [bridge-3](bridge-3-commissioning-before-closing.md): `--commission --close` refused equipment for being open
+- [bridge-4](bridge-4-disconnection-erases-record.md): A disconnection during commissioning erased the earlier record
+- [bridge-5](bridge-5-arm-without-voltage.md): `arm` was refused forever for an inverter without its battery
+- [bridge-6](bridge-6-replaced-schedule.md): An IEC 104 setpoint prolonged a schedule that had been replaced
+- [bridge-7](bridge-7-late-frequency-trip.md): The frequency's filter delayed a trip at 60.5 Hz
+- [bridge-8](bridge-8-disconnection-proves-timer.md): A disconnection proved a revert timer that did nothing
+- [bridge-9](bridge-9-record-blocks-revocation.md): A missing record blocked a key's revocation
+- [bridge-10](bridge-10-short-outage-ramp.md): An outage of 0.7 s restarted the ramp
+- [bridge-11](bridge-11-wide-serial-number.md): A serial number with one character per register was empty
+- [changes-1](changes-1-revocation-as-repetition.md): `key revoke` and `apply` left the key valid
+- [changes-2](changes-2-outdated-file-trips-other-loop.md): An outdated file made `trip` stop another loop
+- [changes-3](changes-3-restart-into-invalid-file.md): A library or a core that the hosts lacked stopped all nodes for good
+- [changes-4](changes-4-trip-during-staged-restart.md): A site refused `trip` while another had taken a deferred change
+- [changes-5](changes-5-higher-generation.md): A higher generation replaced another workstation's change
+- [changes-6](changes-6-overtaken-apply.md): An `apply` set unsigned or outdated parameters
+- [changes-7](changes-7-replacement-beside-full-disk.md): A replacement started beside a full disk
+- [changes-8](changes-8-returning-actuator-node.md): A tripped site's actuator node returned without a trip
+- [changes-9](changes-9-deferred-change-destroys-commands.md): A deferred change that never ran destroyed commands
+- [changes-10](changes-10-deferred-parameters.md): Deferred parameters never took effect
+- [changes-11](changes-11-reload-activates-deferred-change.md): SIGHUP activated a deferred change
+- [changes-12](changes-12-reload-stores-invalid-file.md): A refused reload stored the invalid file
+- [changes-13](changes-13-repeated-apply-skips-device-node.md): Repeating `apply` disabled the check for device nodes that lack the file
+- [changes-14](changes-14-edited-address.md): An edited address cut off a running node
+- [changes-15](changes-15-healthy-with-three-members.md): `status` was Healthy while a shard had 3 members
+- [changes-16](changes-16-closed-output.md): `apply` exited with 2 after its change if its output was closed
+- [changes-17](changes-17-deferred-site-removal.md): After a deferred removal of a site, its nodes never stopped
+- [channel-1](channel-1-audit-with-earlier-file.md): `audit` with an earlier file omitted later loops
+- [channel-2](channel-2-liar-of-earlier-generation.md): A liar that claimed an earlier generation stalled `apply`
+- [channel-3](channel-3-idle-shards-cut-off-busy-one.md): Idle shards cut off the reading of a busy one
+- [channel-4](channel-4-stop-beside-deferred-change.md): `--safe-to-stop` ignored a deferred change
+- [channel-5](channel-5-liar-duplicates-audit-entries.md): A liar made `audit` list commands twice
+- [commands-1](commands-1-schedule-load-ends-command.md): `schedule load` ended a command that was confirmed while it ran
+- [commands-2](commands-2-reused-trip-id.md): A dispatch key suppressed a trip by reusing its id
+- [commands-4](commands-4-same-start-across-epochs.md): Of two commands with one start, the earlier stayed in force
+- [commands-5](commands-5-older-retry-replaces-command.md): An older retry replaced a later command
+- [commands-6](commands-6-trip-refused-during-edit.md): `trip` was refused during an edit
+- [commands-7](commands-7-replaced-command-returns.md): A command that a schedule had replaced came back
+- [commands-9](commands-9-liar-blocks-set-time.md): One liar blocked `set-time` and falsified `schedule show`
+- [commands-10](commands-10-audit-shows-other-values.md): A key's holder made `audit` show other values than those in force
+- [commands-11](commands-11-liar-hides-audit-entry.md): One liar removed an effective command from `audit`
+- [commands-12](commands-12-refused-command-replayed.md): A refused command took effect
+- [commands-13](commands-13-trip-not-repeated.md): A trip was not repeated
+- [commands-15](commands-15-command-applied-twice.md): One command reached the equipment twice
+- [commands-16](commands-16-distant-start-truncated.md): A distant start was stored too early at short periods
+- [commands-17](commands-17-rows-starve-time-offers.md): A schedule's rows kept a loop from learning the time
+- [commands-18](commands-18-time-correction-blocks-trips.md): A correction of the time left a loop that accepted no trip
+- [commands-19](commands-19-former-rows-out-of-range.md): A valid schedule was refused after a lower rating
+- [commands-20](commands-20-audit-range-empty.md): `audit --from 08:00 --to 18:00` at noon was empty
+- [commands-21](commands-21-audit-loses-scheduled-result.md): `audit` lost the result of a scheduled command
+- [commands-22](commands-22-revoked-command-returns.md): A revoked key's covered command came in force
+- [commands-24](commands-24-fleet-command-without-room.md): An immediate fleet command was refused for lack of room
+- [commands-lead-dispatch-key-sets-time](commands-lead-dispatch-key-sets-time.md): A key that may only dispatch could give a loop any time
+- [core-1](core-1-abandoned-timeline.md): A certificate of an abandoned timeline undid a later trip
+- [core-2](core-2-slewed-clock.md): An actuator node applied setpoints late while its clock was slewed
+- [core-4](core-4-liar-claims-later-time.md): A liar that claimed a later time kept a restarted replica from voting
+- [core-5](core-5-last-to-lose-power.md): The replica that lost power last stayed out for 1,300 periods
+- [core-6](core-6-lagging-timeline.md): Three correct replicas never resumed if one was behind in time
+- [core-8](core-8-delayed-frames.md): Frames that were 8 s old reached the step with age 0
+- [default-program-after-restart](default-program-after-restart.md): Loops with default parameters stalled after a restart into a file with others
+- [devices-1](devices-1-implausible-frame.md): One implausible reading of the first sensor node stopped the loop
+- [devices-2](devices-2-declared-trip-not-saved.md): A declared trip was saved only if a recording setting named it
+- [devices-3](devices-3-unfit-partner.md): `--safe-to-stop` approved a device node whose partner could not do the job
+- [devices-4](devices-4-lie-to-one-actuator.md): A replica that lied to one actuator node of a pair was voting
+- [devices-5](devices-5-alarms-without-alerts.md): `late_output` and a clamped command raised no alert
+- [devices-6](devices-6-healthy-network-blamed.md): `network_failed` blamed the healthy network
+- [devices-7](devices-7-silent-start.md): At long periods, each restart of an actuator node gave the equipment a trip
+- [devices-8](devices-8-one-of-two-names.md): A node did not start if one of its two names did not resolve
+- [devices-9](devices-9-first-interruption-of-pair.md): One interruption of a pair counted as recurring
+- [edits-1](edits-1-rollback-refused.md): A rollback to a configured controller with a slow initial state was refused
+- [edits-2](edits-2-deferred-edit-replaces-set.md): An earlier, deferred edit replaced a later `set`
+- [edits-3](edits-3-set-during-deferred-conversion.md): edits-3: a `set` during a deferred conversion was not checked against it
+- [edits-4](edits-4-omitted-warning-about-set.md): edits-4: an offline change to a controller without parameters did not mention the values of `set`
+- [edits-5](edits-5-offline-conversion-drops-set.md): edits-5: `--keep commands` dropped the `set` of a loop with a deployed controller
+- [edits-6](edits-6-removed-loop-returns-untripped.md): A loop that its actuator node had removed returned with its command
+- [edits-7](edits-7-revoked-key-without-lineage.md): `apply` revived a revoked key in generation 0, and in one that 0.5.0 had signed
+- [edits-8](edits-8-rename-after-deferred-removal.md): `--rename` was dropped after a deferred removal
+- [edits-11](edits-11-dropped-default-parameter.md): edits-11: a controller without a parameter that the file had stated at its default failed every step
+- [evidence-1](evidence-1-starved-shards.md): An overloaded actuator node never called the devices of its last shards
+- [evidence-2](evidence-2-run-overwrites-checkpoints.md): `run --output-directory .` overwrote a deployment's checkpoints
+- [evidence-3](evidence-3-time-offer-called-forged.md): The checker called a time offer a forged command
+- [evidence-4](evidence-4-export-of-pairs.md): With pairs of device nodes, `export` dropped votes and decided frames
+- [evidence-6](evidence-6-drawn-misses.md): `report.html` hid misses, and drew false ones
+- [evidence-7](evidence-7-damaged-chunk-size.md): One flipped bit made `check` pass a corrupt recording as a truncated one
+- [evidence-8](evidence-8-replay-time-misses-downtime.md): `replay --time` explained an applied period beside misses
+- [evidence-9](evidence-9-pause-counted-as-recovery.md): A miss after an actuator node's pause was reported as a violation of promise 5
+- [evidence-10](evidence-10-nine-missing-samples.md): A CSV trace failed its sensor for 9 missing samples
+- [field-1](field-1-ambiguous-schedule-cells.md): Schedule cells with two readings were loaded
+- [field-2](field-2-commissioning-current-limit.md): Commissioning drew 93 A from a battery whose limits were 0 A
+- [field-3](field-3-commissioning-alarm.md): Commissioning ignored an alarm that started during its proof
+- [field-4](field-4-bytes-after-nul.md): Bytes after the NUL of a serial number made it other equipment
+- [field-6](field-6-rollback-of-older-change.md): `rollback` undid an older derating
+- [field-7](field-7-function-code-6.md): No trip opened a battery that needs function code 6
+- [field-8](field-8-stated-default-ignored.md): `apply` ignored an edit to the default value
+- [field-11](field-11-concurrent-commissioning.md): Two commissioning commands lost one's record
+- [field-12](field-12-interrupted-commissioning.md): Interrupting a second commissioning erased the valid record
+- [field-14](field-14-former-rate-refused.md): A lower rate made the earlier fast history inaccessible
+- [field-15](field-15-backup-on-mount-point.md): `backup` failed on an empty mount point
+- [fleet-1](fleet-1-false-rollback.md): A failed staged `deploy` reported a rollback that it had not made
+- [fleet-2](fleet-2-skipped-stages.md): After a link outage, `deploy` switched the whole fleet at once
+- [fleet-3](fleet-3-schedule-read-per-site.md): `schedule load --fleet` read its file once per site
+- [fleet-4](fleet-4-unchanged-set-withdraws-nothing.md): An older `set` overrode the confirmed one that withdrew it
+- [fleet-5](fleet-5-late-retry-replaces-later-start.md): A late retry replaced a command with a later start
+- [fleet-6](fleet-6-export-of-other-loop.md): An export had another loop's measurements
+- [fleet-8](fleet-8-slow-link-responses.md): Large responses always timed out on a slow link
+- [fleet-9](fleet-9-unrelated-request-cancels-retry.md): A `set`, a `set-time` or a renewal cancelled a waiting retry
+- [fleet-10](fleet-10-budget-deleted-slow-samples.md): A full budget deleted samples at 1 Hz beside fast ones
+- [fleet-11](fleet-11-removed-loops-not-copied.md): An incoming member did not copy removed loops
+- [fleet-12](fleet-12-history-never-repaired.md): Successive single faults lost rows of the history
+- [fleet-13](fleet-13-shifted-range.md): `--to T --last D` exported another range
+- [fleet-14](fleet-14-added-channel-stale.md): An added fast channel made earlier rows stale
+- [fleet-15](fleet-15-false-first-gap.md): `--interval-s` started with a false gap
+- [fleet-16](fleet-16-formula-cell.md): A part of a name became a formula cell
+- [fleet-18](fleet-18-fleet-change-omits-warnings.md): `set --fleet` omitted the warning about a clamped command
+- [fleet-misleading-outputs](fleet-misleading-outputs.md): Four outputs for a fleet were misleading
+- [gateway-minimum-power-and-grid-response](gateway-minimum-power-and-grid-response.md): Equipment with a minimum power never started, and its own grid response latched reversed power
+- [gateways-1](gateways-1-prolonged-operator-command.md): A setpoint for Q made an operator's timed power permanent
+- [gateways-2](gateways-2-trip-behind-failed-site.md): Trips for a failed site made the gateway drop a healthy site's trip
+- [gateways-3](gateways-3-frequency-response-oscillated.md): The power oscillated at 50 Hz with Sampled Values
+- [gateways-4](gateways-4-refused-setpoint-renewed.md): A negatively confirmed setpoint was renewed without an end
+- [gateways-5](gateways-5-goose-restart-lost-stop.md): An emergency stop was discarded after a publisher's restart without a clock
+- [gateways-6](gateways-6-false-frequency-trip.md): A collapse and a phase jump tripped the site for an overfrequency
+- [gateways-7](gateways-7-trip-cleared-uncontrolled.md): A trip cleared the alarm `uncontrolled`
+- [gateways-8](gateways-8-confirmation-after-switchover.md): A withheld confirmation answered another command
+- [gateways-9](gateways-9-end-of-initialization-lost.md): The end of initialization was lost with its connection
+- [gateways-10](gateways-10-leading-misses.md): `check-iec61850` ignored misses before the first setpoints
+- [gateways-11](gateways-11-ramp-after-collapse.md): The site ramped from 0 after a voltage below 0.1 pu
+- [gateways-12](gateways-12-phase-jump-moved-power.md): A phase jump of 5 degrees commanded 375 kW
+- [gateways-13](gateways-13-duplicate-publisher.md): Two GOOSE publishers with one identity alternated as valid
+- [gateways-14](gateways-14-rms-error.md): The RMS error exceeded its bound
+- [gateways-leads-late-commands](gateways-leads-late-commands.md): The IEC 104 gateway took two kinds of outdated command
+- [k1](k1-adoption-replaces-rollback-target.md): `rollback` changed nothing after the `apply` of a deployed controller
+- [k2](k2-trip-under-step-overload.md): Under step overload, a confirmed trip did not reach some loops
+- [k7](k7-audit-entry-lost-with-one-disk.md): An audit entry was lost after one lost disk and a replacement
+- [k8](k8-two-histories.md): A second history undid a trip
+- [k12](k12-all-disks-lost.md): A tripped inverter ran without a reset after the loss of all replicas' disks
+- [k30](k30-members-of-the-hosts-file-gone.md): A node without its disk needed `apply` once 2 members of its host's file were gone
+- [k72](k72-three-old-disks.md): Three old disks ended a confirmed trip
+- [last-replica-never-restarts](last-replica-never-restarts.md): The last replica of a change was never restarted
+- [limits-2](limits-2-rejoin-fetches-each-program.md): A rejoin took 4 to 7 ms for each loop with its own parameters
+- [limits-3](limits-3-large-restore.md): `restore` refused a backup for its size
+- [limits-4](limits-4-schedules-block-rollback.md): One key's schedules blocked `rollback` on all sites
+- [limits-5](limits-5-upload-of-many-schedules.md): `schedule load --all` was refused for 116 of 200 loops
+- [limits-6](limits-6-status-response-too-large.md): `status` discarded all reports within the controller's limits
+- [limits-7](limits-7-rows-cause-writes.md): A schedule's rows multiplied the writes of the checkpoints
+- [lost-replica-that-is-busy](lost-replica-that-is-busy.md): `--lost` could accept a replica that was only busy
+- [management-1](management-1-history-deleted-after-copy.md): A replica that joined a shard deleted its own history
+- [management-2](management-2-audit-log-exhausts-memory.md): One replica's audit log exhausted the memory of the others
+- [management-3](management-3-revocation-not-activated.md): One replica kept a revoked key valid
+- [management-5](management-5-arm-scope.md): A key for the site `north` armed the site `north/b`
+- [management-6](management-6-blocked-handlers-keep-out-trips.md): Blocked requests used up the connections that `trip` needs
+- [management-7](management-7-concurrent-revocations.md): Concurrent `key revoke` commands lost revocations
+- [management-8](management-8-dry-run-blocks-backup.md): After a dry run, one replica made `backup` fail
+- [management-9](management-9-slow-download.md): One liar delayed `apply` by minutes, or exhausted its memory
+- [management-10](management-10-sibling-file-deleted.md): An edit of the configuration deleted `quorumloop.new`
+- [management-lead-1-silent-thread-panic](management-lead-1-silent-thread-panic.md): A panic outside the workers ended its thread without an alarm
+- [mixed-3](mixed-3-replayed-upload.md): A faulty replica installed a `restore` that had exited with 2
+- [mixed-6](mixed-6-crash-hides-table.md): A crash on another branch disabled the check for tables from parameters
+- [mixed-7](mixed-7-removed-loop-blocks-replacement.md): A removed loop whose step crashed blocked every replacement
+- [model-1](model-1-refused-trip-replayed.md): A refused trip took effect after a power loss
+- [order-1](order-1-hosts-files-differ.md): An edit blocked `trip` if no two hosts had the same file
+- [order-3](order-3-interval-notations.md): Further notations of an interval were read as offsets
+- [order-4](order-4-moved-replicas.md): A trip stayed unsaved with the former addresses of two replicas
+- [order-6](order-6-audit-check-of-kept-program.md): The load checker refused the audit entry `keep the program`
+- [programs-1](programs-1-table-of-another-loop.md): A module ran with a table of another loop's parameters
+- [programs-2](programs-2-unique-symbols.md): A deployed C++ library used the former version's constants
+- [programs-3](programs-3-unguarded-switch-functions.md): One `set` or `deploy` ended all four replicas
+- [programs-4](programs-4-gateway-ratings.md): The gateways ignored the ratings, so a 6 MW site cycled
+- [programs-5](programs-5-renumbered-value-names.md): After `deploy`, `mode=stop` was confirmed as another value
+- [programs-6](programs-6-conversion-skips-adaptation.md): An `apply` with a conversion skipped `adapt_state`
+- [programs-7](programs-7-changed-default-overwrites-set.md): A controller with another default overwrote a `set`
+- [programs-8](programs-8-latching-values-after-deploy.md): Latching values after a `deploy` gave a trip with full power
+- [programs-10](programs-10-stale-input-limit.md): `stale_input` kept the file's age limit after `set`
+- [programs-13](programs-13-documented-state-size.md): The documented state size was refused with 3 or more command fields
+- [programs-bundle-size](programs-bundle-size.md): A bundle of large programs exceeded the size of an upload
+- [record-1](record-1-coarse-time-offer.md): A time offer of whole seconds left every row up to 500 ms early
+- [record-2](record-2-unsaved-outcomes.md): `cancelled` and `pending` did not survive a power loss
+- [record-5](record-5-damaged-audit-file.md): A damaged audit file was never repaired
+- [record-6](record-6-audit-entry-lost-at-power-loss.md): A confirmed trip survived a power loss, but its audit entry did not
+- [record-7](record-7-removed-loop.md): A removed loop kept its last setpoints for over 3 periods without a miss
+- [shards-1](shards-1-reset-ends-later-trip.md): A slow `reset` ended a trip that was issued after it
+- [shards-2](shards-2-default-instead-of-row.md): An IEC 104 setpoint gave other fields their defaults beside a schedule
+- [shards-8](shards-8-slow-lookup.md): One replica's slow name lookup made all of the IEC 104 measurements outdated
+- [shards-9](shards-9-busy-node-beside-silent-network.md): With one network down, a busy replica delayed trips by 2 s
+- [shards-11](shards-11-command-displaces-row.md): A loop had no command for a moment beside its schedule
+- [shards-12](shards-12-concurrent-uploads.md): Concurrent uploads of one artifact refused each other
+- [silent-dns-waited-twice](silent-dns-waited-twice.md): A command waited twice for a silent DNS server
+- [storage-1](storage-1-edited-data-directory.md): `apply` of another `data_directory` discarded every command and trip
+- [storage-2](storage-2-moved-data-directory.md): A moved data directory was not used after an `apply`
+- [storage-3](storage-3-keep-commands-drops-set.md): `--keep commands` discarded a `set`
+- [storage-4](storage-4-keep-nothing-skips-delay.md): `apply --keep nothing` skipped the reconnection delay
+- [storage-5](storage-5-second-restore-ignored.md): A second `restore` was ignored
+- [storage-6](storage-6-wrong-former-file.md): `apply --from` with the wrong file discarded valid states
+- [storage-7](storage-7-second-upgrade.md): A second upgrade advised deleting the only current state
+- [storage-8](storage-8-restore-undoes-edit.md): `restore` undid an applied derating on loops that had any `set`
+- [storage-10](storage-10-deploy-after-deferred-change.md): A `deploy` after a deferred change kept all replicas from starting
+- [storage-12](storage-12-large-running-file.md): A large running file blocked trips during a deferred change
+- [storage-13](storage-13-claim-from-before-restore.md): A state from before a restore kept the restored loops from starting
+- [storage-14](storage-14-unchecked-parameters.md): `restore` accepted a period under which every step failed
+- [storage-15](storage-15-damaged-applied-file.md): One flipped bit in `applied.toml` or `saved_generation` stopped a replica for good
+- [storage-16](storage-16-deferred-change-blocks-catch-up.md): A deferred change kept a node with an empty disk in generation 0
+- [storage-17](storage-17-failed-write-ends-catch-up.md): One failed write ended the catch-up for good
+- [storage-18](storage-18-slow-rejoin-after-restart.md): After a change with a restart, a rejoin from an empty disk took 70 periods
+- [storage-19](storage-19-slow-disk-delays-rejoin.md): A slow, empty disk delayed a rejoin by 1 s
+- [storage-20](storage-20-backup-misplaces-library.md): A backup misplaced a library from a subdirectory
+- [sunspec-1](sunspec-1-zero-clamp.md): After a clamp at 0 kW the gateway never wrote again
+- [sunspec-2](sunspec-2-power-limit-held-back.md): A lost power limit of 40% was replaced by 97%
+- [sunspec-3](sunspec-3-revert-value.md): A changed revert value gave pulses of power
+- [sunspec-4](sunspec-4-short-interruption.md): With a longer age limit the power returned in one step
+- [sunspec-5](sunspec-5-forgotten-heartbeat.md): A restart of the sensor node validated frozen battery readings
+- [sunspec-6](sunspec-6-zeros-in-split-read.md): One response of zeros counted in a split read
+- [sunspec-7](sunspec-7-sigterm-gives-up.md): SIGTERM gave up the safe values after 0.4 s
+- [sunspec-8](sunspec-8-rising-clamp.md): Each rise of a clamp stopped the power
+- [sunspec-9](sunspec-9-dead-unit.md): A dead unit stopped the other loops behind its bridge
+- [sunspec-10](sunspec-10-opening-after-local-control.md): A trip during local control opened the contactor at 1,000 kW
+- [sunspec-11](sunspec-11-arm-during-grid-trip.md): `arm` closed a switch during a grid trip
+- [sunspec-12](sunspec-12-reconnected-inverter.md): A tripped inverter that connected again got no stop and no alarm
+- [sunspec-13](sunspec-13-disabled-in-local-control.md): A setpoint that was disabled in local control gave power without `arm`
+- [sunspec-14](sunspec-14-local-charging.md): Charging in local control latched reversed power
+- [sunspec-15](sunspec-15-failed-arm.md): An `arm` that failed ended the latch for reversed power
+- [sunspec-16](sunspec-16-applied-table.md): `apply` of a table that differed from `equipment.toml` stopped both device nodes
+- [sunspec-17](sunspec-17-limit-above-rating.md): `apply` raised `limit` above the rating
+- [sunspec-18](sunspec-18-removed-loop-polled.md): A removed loop's slow equipment was still polled
+- [unconfirmed-names](unconfirmed-names.md): An outdated file could trip another loop if the replicas missed the comparison
+- [upgrades-1](upgrades-1-member-taken-for-spare.md): `--safe-to-stop` always approved a replacement on its own host
+- [upgrades-3](upgrades-3-gateway-ignored-replace.md): The IEC 104 gateway ignored a replaced host
+- [upgrades-5](upgrades-5-audit-omits-restore.md): `audit` did not name a restore
+- [upgrades-6](upgrades-6-remedy-for-outdated-replica.md): The remedy for a replica that had missed a change stopped all other nodes
+- [upgrades-7](upgrades-7-backup-keeps-revoked-keys.md): `backup` saved revoked keys, and edits that never ran
+- [upgrades-8](upgrades-8-new-shard-on-stopped-spares.md): An added loop got stopped spares as its members
+- [upgrades-11](upgrades-11-restore-onto-emptied-nodes.md): A restore onto emptied nodes dropped the loops that were added since their file
+- [upgrades-12](upgrades-12-spare-asks-first-shard.md): A former spare with an empty disk needed the first shard's replicas
+- [upgrades-13](upgrades-13-key-replacement-after-missed-apply.md): A node that had missed an `apply` blocked the replacement of the operator's key
+
 ## Tests and costs
 
 - [changed-tests](../changed-tests.md): Review of the tests that the bug fixes changed
