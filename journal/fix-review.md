@@ -8,13 +8,13 @@ All tests and fixes were made by models.
 | `mixed` | cd37a280: a liar during changes, step processes | 11 | | 2, 4, 8, and a part of 9 |
 | `shards` | cd37a280: commands with several shards, with a recorded load | 13 | | 7, 10 |
 | `upgrades` | cd37a280: upgrades, backups and replacements with several sites | 13 | | 5, and a part of 6 |
-| `order` | The fixes of commands and of applied trips, with a recorded load | 5 | 1 | Parts of 3 and 5 |
+| `order` | The fixes of commands and of applied trips, with a recorded load | 5 | 1 | Parts of 2 to 5 |
 | `bridge` | The gateways' fixes | 11 | 8 | Parts of 1, 5, 6 and 7 |
-| `edits` | The fixes of changes and parameters | 11 | 4 | 4, 10 |
+| `edits` | The fixes of changes and parameters | 11 | 4 | 4, 10, and parts of 6 and 7 |
 | `channel` | The fixes of the management channel and the reports | 5 | 2 | None |
 | `reboots` | The timeline's fixes | 4 | 1 | 1, 3, 4 |
 
-So 16 of the 36 finds in the fixes were regressions, and all 16 are fixed. Half were in the gateways, whose simulation holds only the behaviours that somebody has thought of.
+So 16 of the 36 finds in the fixes were regressions, and the script of each now passes. Half were in the gateways, whose simulation holds only the behaviours that somebody has thought of.
 The repairs of those finds have had almost no independent test.
 
 ## What is not shown
@@ -32,4 +32,5 @@ The repairs of those finds have had almost no independent test.
 |---|---|
 | `a_failed_replacement_keeps_the_old_key_and_can_be_repeated` | Its obstacle is a concurrent edit, and no longer a failed write |
 | `test_loop_changes.py` | It no longer asserts the reason of a restart for a changed address, which is now refused |
+| `tests/load/commands.py` | The pending command of a killed client counts as a timed one, for which a loop without the time gets no command, as documented |
 | `test_known_issues.py` | An error of a script fails only if all three attempts have it, so that a race cannot fail by chance |
