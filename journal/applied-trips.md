@@ -16,7 +16,7 @@ But each time, the actuator node had applied the trip, and had kept its process 
 | Votes have an id of the last trip, which must be equal | A node that was down during a trip and its reset would block a healthy site |
 | The count, and 16-bit tags of the last two trips | Chosen |
 
-A tripped quorum always applies, and replaces what the node has kept. So `trip` and `reset`, or `restore`, recover from any case without a new command.
+A tripped quorum always applies, and replaces what the node has kept unless it is the preceding trip. So `trip` and `reset`, or `restore`, recover from any case without a new command.
 
 If two or more trips follow the kept one, the tags prove nothing. The node then accepts the state if the kept trip had its reset, and refuses it otherwise.
 That blocks a healthy site only if its actuator node stopped during a trip and missed two more.
@@ -46,4 +46,6 @@ because `trip` can be confirmed sooner than that.
   The first version took any higher count, so the history of a node that had missed a `restore` stopped a healthy pair. The tags must now prove that it continues the node's own. A node that was only cut off, or whose partner
   is down at its start, still runs it. An exchange while both run would end that only after some periods of power, and would let one node's outdated history stop a healthy pair.
 - The restore's tag is random. With a constant one, a node that has applied a second restore of one backup would accept the first one's state after its reset.
-- Open: a state from within an earlier trip replaces the later trip that the node has kept. A second return, to a state between the two trips, then runs.
+- A state from within an earlier trip [replaced the later trip](bugs/reboots-4-earlier-trip.md) that the node had kept. The node now keeps its history if the tags prove that it continues the quorum's.
+- Open: the tags prove that only for the directly preceding trip. A still earlier one looks like a new trip on empty disks, or like the `restore` of an old backup.
+  Keeping every higher count would block both of those recoveries. A complete fix needs more tags in the node's file.

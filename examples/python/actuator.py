@@ -95,7 +95,8 @@ class Actuator:
                 # The clock is read last, so that a late value is never applied.
                 if count >= QUORUM and self.read_period() == self.period:
                     self.open_loops.remove(loop_id)
-                    self.applied_periods[loop_id], self.applied_trips[loop_id] = self.period, vote.trips
+                    self.applied_periods[loop_id] = self.period
+                    self.applied_trips[loop_id] = self.applied_trips[loop_id].select_history(vote.trips)
                     feedback.append(self.write_output("applied", loop_id, decode_floats(vote.setpoints)))
                     break
         self.send_feedback(feedback)

@@ -31,6 +31,7 @@ pub struct Actuator {
     /// The clock's offset at the last poll.
     offset: Time,
     /// Of the last application, also by an earlier process, or of a tripped quorum that has followed it in the same period.
+    /// See [`select_history`] for the exception.
     trips: TripHistory,
     /// The last period whose quorum lacked the last of those trips, or 0 after a later application.
     refused_period: Period,
@@ -39,6 +40,13 @@ pub struct Actuator {
     suspected_until: Period,
     /// For the current period and the next, which a replica whose clock is ahead may already send.
     tallies: [Tally; 2],
+}
+
+/// Returns the history to keep after a quorum for `agreed`. An old disk from within the preceding trip must not erase the last one.
+/// A new trip or a restore has a new tag, so it replaces `kept`.
+#[inline]
+fn select_history(kept: TripHistory, agreed: TripHistory) -> TripHistory {
+    if kept.extends_history(agreed) { kept } else { agreed }
 }
 
 impl Actuator {
@@ -84,7 +92,7 @@ impl Actuator {
         let may_reveal_trip = vote.trips.is_tripped() && vote.period == self.applied_period && !self.trips.is_tripped();
         let is_stored = (is_open || may_reveal_trip) && times.contains(&clock.now) && tally.store_vote(replica, vote);
         if is_stored && may_reveal_trip {
-            self.trips = tally.find_agreed_trip().unwrap_or(self.trips);
+            self.trips = tally.find_agreed_trip().map_or(self.trips, |agreed| select_history(self.trips, agreed));
         }
         Ok(is_stored)
     }
@@ -131,7 +139,7 @@ impl Actuator {
             self.refused_period = period;
             return None;
         }
-        (self.trips, self.refused_period) = (trips, 0);
+        (self.trips, self.refused_period) = (select_history(self.trips, trips), 0);
         (self.open_period, self.applied_period, self.action_due_at) = (period + 1, period, action_due_at);
         if let Some(replica) = tally.find_differing_voter(voters) {
             self.suspects = ReplicaSet::from_replica(replica);

@@ -33,13 +33,35 @@ fn create_actuator() -> Actuator {
 #[test]
 fn a_state_without_the_applied_trip_is_refused_until_a_new_trip() {
     let mut actuator = create_actuator();
-    let steps = [(0, false), (1, true), (1, false), (2, true), (1, false), (0, false), (1, true), (1, false)];
-    let results = (START..).zip(steps).map(|(period, (trip_count, is_tripped))| {
-        let is_applied = deliver_quorums(&mut actuator, period, &[create_history(trip_count, is_tripped)]).is_some();
+    let steps = [(0, false), (1, true), (1, false), (2, true), (1, false), (0, false)];
+    let histories = steps.map(|(trip_count, is_tripped)| create_history(trip_count, is_tripped));
+    let new_histories = [true, false].map(|is_tripped| TripHistory::new(1, is_tripped, [99, 0]));
+    let results = (START..).zip(histories.into_iter().chain(new_histories)).map(|(period, history)| {
+        let is_applied = deliver_quorums(&mut actuator, period, &[history]).is_some();
         assert_eq!(actuator.find_refused_period(), (!is_applied).then_some(period));
         is_applied
     });
     assert_eq!(Vec::from_iter(results), [true, true, true, true, false, false, true, true]);
+}
+
+#[test]
+fn a_state_from_within_the_preceding_trip_does_not_erase_the_last_trip() {
+    for kept in [true, false].map(|is_tripped| create_history(2, is_tripped)) {
+        let mut actuator = create_actuator().with_saved_trips(kept);
+        assert_eq!(deliver_quorums(&mut actuator, START, &[create_history(1, true)]), Some(0));
+        assert_eq!(actuator.get_trips(), kept);
+        assert_eq!(deliver_quorums(&mut actuator, START + 1, &[create_history(1, false)]), None);
+        for (period, is_tripped) in [(START + 2, true), (START + 3, false)] {
+            assert_eq!(deliver_quorums(&mut actuator, period, &[TripHistory::new(2, is_tripped, [99, 1])]), Some(0));
+        }
+    }
+}
+
+#[test]
+fn late_votes_from_within_the_preceding_trip_do_not_erase_the_last_trip() {
+    let (mut actuator, quorums) = (create_actuator(), [create_history(2, false), create_history(1, true)]);
+    assert_eq!(deliver_quorums(&mut actuator, START, &quorums), Some(0));
+    assert_eq!(deliver_quorums(&mut actuator, START + 1, &[create_history(1, false)]), None);
 }
 
 #[test]
