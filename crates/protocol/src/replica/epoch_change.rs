@@ -341,21 +341,47 @@ impl Replica {
         self.executor.find_eager_result(index, candidate).map(|(state, _)| state)
     }
 
+    /// Call with a period that no earlier process of this replica had reached on the timeline that its disk holds.
+    pub fn set_unreached_period(&mut self, period: Period) {
+        self.unreached_period = period;
+    }
+
+    /// True if `peer` offers a certificate of an epoch that the 3 other replicas have not entered, and of a period that this replica
+    /// had not reached when it stopped. Such a timeline was ahead, even if the clocks have passed it during the outage. No confirmed
+    /// command depends on the offer, because 2 of those 3 have saved it.
+    fn has_abandoned_offer(&self, index: usize, peer: usize) -> bool {
+        let checkpoints = &self.recoveries[index].checkpoints;
+        let Some(offer) = checkpoints.vouchers.find_offer(peer, EVIDENCE_PERIODS, self.clock.monotonic) else {
+            return false;
+        };
+        let is_unreached = (checkpoints.certified.period + 1..=offer.period).contains(&self.unreached_period);
+        if !is_unreached || checkpoints.vouchers.has_signed_reset(&offer) {
+            return false;
+        }
+        // A replica without a certificate may have lost that of the offered epoch.
+        let is_earlier_epoch = |id: CheckpointId| (1..offer.id.epoch).contains(&id.epoch);
+        let earlier_peers = self.get_reports(index).select_peers(|report| is_earlier_epoch(report.certified));
+        is_earlier_epoch(checkpoints.certified.id) && earlier_peers == self.get_peers().remove_replica(peer)
+    }
+
     /// Only a restarted or deadlocked replica takes a certificate on the word of one peer, because no second replica may hold it.
     fn find_certified_proposal(&self, index: usize, attempt: Attempt, effects: &impl Effects) -> Option<EpochProposal> {
         let checkpoints = &self.recoveries[index].checkpoints;
         let mut newest = checkpoints.certified;
         if attempt.restarted.contains(self.replica_index) || attempt.is_log_abandoned {
             let senders = if attempt.exclusion >= Exclusion::Certificate { attempt.members } else { self.get_peers() };
+            let abandoned_peers = ReplicaSet::from_predicate(|peer| self.has_abandoned_offer(index, peer));
             let offers = senders
+                .remove_replicas(abandoned_peers)
                 .iter()
                 .filter_map(|peer| checkpoints.vouchers.find_offer(peer, EVIDENCE_PERIODS, self.clock.monotonic));
             // Within one history, the periods have the order of the ids. The timeline moves past an offer that it does not take for abandoned.
             let offers = offers.filter(|offer| offer.period <= self.period + 1);
             let get_rank = |checkpoint: &Checkpoint| (checkpoint.period, checkpoint.id);
             newest = offers.fold(newest, |newest, offer| std::cmp::max_by_key(offer, newest, get_rank));
+            let reporters = attempt.reporters.remove_replicas(abandoned_peers);
             let is_offer_pending =
-                self.get_reports(index).get_reports(attempt.reporters).any(|report| report.certified > newest.id);
+                self.get_reports(index).get_reports(reporters).any(|report| report.certified > newest.id);
             if is_offer_pending && attempt.exclusion == Exclusion::Commit {
                 return None;
             }

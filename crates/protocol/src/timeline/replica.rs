@@ -36,6 +36,14 @@ impl Timeline {
         self.replica.saved_unused_time = self.replica.unused_time.min(self.get_unused_time(saved.period));
     }
 
+    /// Returns a period that no earlier process had reached according to the disk, or [`Period::MAX`] if that holds no period.
+    pub(super) fn get_unreached_period(&self) -> Period {
+        match self.replica.saved_period {
+            0 => Period::MAX,
+            _ => self.timing.get_period(self.replica.saved_unused_time) + 1,
+        }
+    }
+
     /// Returns the offset with the fewest whole periods added that has reached `time` at the monotonic time `now`.
     fn skip_periods(&self, time: Time, now: Time) -> Time {
         self.offset - self.timing.get_period(now + self.offset - time).min(0) * self.timing.period_ns

@@ -1,5 +1,6 @@
 //! Scripted tests of single rules. `crates/verification` checks the same code under random faults.
 
+mod abandoned_offers;
 mod actuator;
 mod agreement;
 mod applied_trips;
