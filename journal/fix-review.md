@@ -12,10 +12,10 @@ All tests and fixes were made by models.
 | `bridge` | The gateways' fixes | 11 | 8 | Parts of 1, 5, 6 and 7 |
 | `edits` | The fixes of changes and parameters | 11 | 4 | 4, 10, and parts of 6 and 7 |
 | `channel` | The fixes of the management channel and the reports | 5 | 2 | None |
-| `reboots` | The timeline's fixes | 4 | 1 | 1, 3, 4 |
+| `reboots` | The timeline's fixes | 4 | 1 | 3, and parts of 1 and 4 |
 
 So 16 of the 36 finds in the fixes were regressions, and the script of each now passes. Half were in the gateways, whose simulation holds only the behaviours that somebody has thought of.
-The repairs of those finds have had almost no independent test.
+The repairs of those finds have had almost no independent test, and those of reboots-1 and reboots-4 none.
 
 ## What is not shown
 

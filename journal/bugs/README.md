@@ -509,6 +509,8 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [programs-10](programs-10-stale-input-limit.md): `stale_input` kept the file's age limit after `set`
 - [programs-13](programs-13-documented-state-size.md): The documented state size was refused with 3 or more command fields
 - [programs-bundle-size](programs-bundle-size.md): A bundle of large programs exceeded the size of an upload
+- [reboots-1](reboots-1-long-outage.md): After a long outage, an abandoned timeline undid a confirmed command
+- [reboots-4](reboots-4-earlier-trip.md): reboots-4: old disks from within an earlier trip erased the applied trip
 - [record-1](record-1-coarse-time-offer.md): A time offer of whole seconds left every row up to 500 ms early
 - [record-2](record-2-unsaved-outcomes.md): `cancelled` and `pending` did not survive a power loss
 - [record-5](record-5-damaged-audit-file.md): A damaged audit file was never repaired
