@@ -4,9 +4,9 @@ use crate::LoopSet;
 
 #[derive(Clone, Default)]
 pub struct Backlog {
-    /// They have had a decided slot to execute ever since the last tick.
+    /// They have had a decided slot to execute ever since the last tick, and their step is slow or lacks an artifact.
     pub recent_loops: LoopSet,
-    /// They had one throughout the last period, which a backlog of quick steps does not last. They propose no value in
+    /// They had one throughout the last period. They propose no value in
     /// this period. If their peers lag too, the loop so skips periods until a step can start at its tick.
     pub lasting_loops: LoopSet,
     /// They are among `lasting_loops`, or were in the last period. One replica without a backlog cannot meet a deadline

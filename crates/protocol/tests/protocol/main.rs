@@ -6,6 +6,7 @@ mod agreement;
 mod applied_trips;
 mod ballots;
 mod bit_set;
+mod bounded_backlog;
 mod candidates;
 mod cluster;
 mod deferral;

@@ -125,6 +125,7 @@ impl Participant {
             now: self.now,
             awaited_peers,
             lagging_loops: LoopSet::EMPTY,
+            throttled_loops: LoopSet::EMPTY,
             catching_up_loops: LoopSet::EMPTY,
             recently_late_loops: LoopSet::EMPTY,
             reset_loops: LoopSet::EMPTY,
