@@ -47,5 +47,45 @@ because `trip` can be confirmed sooner than that.
   is down at its start, still runs it. An exchange while both run would end that only after some periods of power, and would let one node's outdated history stop a healthy pair.
 - The restore's tag is random. With a constant one, a node that has applied a second restore of one backup would accept the first one's state after its reset.
 - A state from within an earlier trip [replaced the later trip](bugs/reboots-4-earlier-trip.md) that the node had kept. The node now keeps its history if the tags prove that it continues the quorum's.
-- Open: the tags prove that only for the directly preceding trip. A still earlier one looks like a new trip on empty disks, or like the `restore` of an old backup.
-  Keeping every higher count would block both of those recoveries. A complete fix needs more tags in the node's file.
+
+## Any earlier trip
+
+The tags prove a return only to the directly preceding trip. A still earlier one looks like a new trip on empty disks, or like the `restore` of an old backup.
+
+| Option | Result |
+|---|---|
+| Keep every higher count | Blocks both recoveries |
+| More tags in the node's file | The first plan. The list has no bound, and a trip that the node has never seen still looks new |
+| The time at which the node first saw each history | An old disk is seen late, so it looks newest |
+| After a trip that does not continue the kept one, accept only a `reset` that the node sees | Chosen. It takes one bit |
+
+Old disks always start a new epoch, and a command names its epoch. So a trip that ends within an epoch has had a `reset` after all that the node knows.
+The epoch is not saved: a node that is down for just that `reset` needs another `trip` and `reset`.
+
+A `restore` is ordered by the signed generation. `periods` 6 has the last one and its restore id, and a start under a later restore takes the trip in its start state.
+Clearing the kept trips would not do, because votes do not name the restore.
+
+## A controller's own trip
+
+The inverter does not trip on the unknown state if it has never had a command, so four empty disks and a new actuator process forgot its trip.
+
+| Option | Result |
+|---|---|
+| Save the held trip values, and report them | An outdated weak trip would rule out a later strong one |
+| Save one bit, and hold the operator's trip setpoints | Every ordinary power loss in a grid trip would give mode 3, after which SunSpec needs `arm` |
+| A tag for the first command | It changes the state, so earlier recordings no longer replay |
+| Votes say whether the loop has had a command, and whether before this epoch | Chosen. It is derived from the state, and takes the tag that a count of 0 leaves unused |
+
+A new process whose file shows a command refuses a state without any. If the command comes before that node, the state's commands are all of this epoch. Eight commands after an ordinary
+power loss look the same, so the node then refuses only if the controller has answered the unknown state without a trip. No write depends on the trip itself, so one in the last millisecond counts too.
+The first version also took the evidence from the unknown-state votes and from the partner, and so refused a real first start whose command came before the feedback.
+
+A refusing new process holds the trip setpoints, because the unknown-state ones are weaker. A controller that reads them trips, and the node applies that: the equipment's cooling stays under control.
+
+## Pairs
+
+The nodes now exchange their histories after each change, and while one refuses a state. The seeded test refuted the first rule, which took every partner that awaited a `reset`:
+an outdated node then stopped its healthy partner. A partner counts only if the tags prove that it continues the own history, or if it is tripped and either
+is less than two trips behind or has seen the trips go back. Each report counts once, and only under the same restore.
+
+A node that cannot reach its partner still applies the old state. Waiting for the partner would end the promise that either node can fail.

@@ -4,6 +4,7 @@ import contextlib
 import signal
 import struct
 from collections import Counter, defaultdict
+from dataclasses import replace
 
 from cryptography.exceptions import InvalidSignature, InvalidTag
 
@@ -38,6 +39,8 @@ class Actuator:
         self.applied_periods = dict.fromkeys(node.loop_ids, 0)
         # A node for real equipment also keeps these on its disk.
         self.applied_trips = dict.fromkeys(node.loop_ids, TripHistory())
+        # By loop: the epoch of the last application, if that was tripped.
+        self.tripped_epochs: dict[int, int | None] = {}
         self.open_loops = set(node.loop_ids)
         # By period and loop: each replica's first vote.
         self.votes: defaultdict[int, defaultdict[int, dict[int, Vote]]] = defaultdict(lambda: defaultdict(dict))
@@ -90,13 +93,17 @@ class Actuator:
             if self.period <= max(self.applied_periods[loop_id], started_at // self.node.period_ns):
                 continue
             for vote, count in Counter(self.votes[self.period][loop_id].values()).items():
-                if not vote.trips.may_follow(self.applied_trips[loop_id]):
+                kept = self.applied_trips[loop_id]
+                # Old disks start a new epoch, so only `reset` ends a trip within its epoch.
+                is_reset = self.tripped_epochs.get(loop_id) == vote.epoch
+                if not vote.trips.may_follow(replace(kept, requires_reset=False) if is_reset else kept):
                     continue
                 # The clock is read last, so that a late value is never applied.
                 if count >= QUORUM and self.read_period() == self.period:
                     self.open_loops.remove(loop_id)
                     self.applied_periods[loop_id] = self.period
-                    self.applied_trips[loop_id] = self.applied_trips[loop_id].select_history(vote.trips)
+                    self.applied_trips[loop_id] = kept.select_history(vote.trips)
+                    self.tripped_epochs[loop_id] = vote.epoch if vote.trips.is_tripped else None
                     feedback.append(self.write_output("applied", loop_id, decode_floats(vote.setpoints)))
                     break
         self.send_feedback(feedback)

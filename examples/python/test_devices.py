@@ -269,6 +269,7 @@ def test_an_untripped_vote_needs_the_last_applied_trip():
 def test_the_preceding_trip_does_not_replace_the_kept_one() -> None:
     kept = wire.TripHistory(2, True, (20, 10))
     assert kept.select_history(wire.TripHistory(1, True, (10, 0))) == kept
-    for count, tags in [(1, (11, 0)), (2, (21, 10)), (3, (30, 20))]:
-        new_trip = wire.TripHistory(count, True, tags)
-        assert kept.select_history(new_trip) == new_trip
+    for count, tags, requires_reset in [(1, (11, 0), True), (2, (21, 10), True), (3, (30, 20), False)]:
+        selected = kept.select_history(wire.TripHistory(count, True, tags))
+        assert selected == wire.TripHistory(count, True, tags, requires_reset)
+        assert wire.TripHistory(count, False, tags).may_follow(selected) != requires_reset

@@ -5,8 +5,9 @@ An independent test of cd37a280 found it. The next `dispatch` gave power at once
 **Cause.** The replicas cannot tell that from a first start, and the actuator node's file had only periods.
 
 **Fix.** The file has each loop's last applied trip; see [applied-trips](../applied-trips.md). The remedy, `trip` and `reset`, gives the reconnection delay.
-A trip that the controller started by itself, on a loop without any operator's trip, is still forgotten if the actuator node restarts too.
+For [a controller's own trip](../applied-trips.md#a-controllers-own-trip), the file also says that the loop has had a command.
 
-**Test.** `a_trip_outlasts_the_loss_of_all_replicas_disks_and_a_restart_of_the_actuator_node`.
+**Test.** `a_trip_outlasts_the_loss_of_all_replicas_disks_and_a_restart_of_the_actuator_node`, the same for a controller's own trip, and
+`a_new_process_refuses_a_first_start_of_a_loop_that_has_had_a_command`.
 
-**Cost.** One write per trip and reset on the actuator node.
+**Cost.** One write per trip and reset on the actuator node, and up to two per epoch of a loop that has had no trip.

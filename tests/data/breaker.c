@@ -5,6 +5,9 @@ enum { POWER, MODE };
 
 static void compute_step(void *state, const quorumloop_input *input, float *setpoints) {
     for (int index = POWER; input->command && index <= MODE; index++) setpoints[index] = input->command[index];
+#ifdef TRIPS_ON_OVERLOAD
+    if (setpoints[POWER] > 900) setpoints[POWER] = 0, setpoints[MODE] = 2;
+#endif
 }
 
 bool quorumloop_is_latching_command(const float *values) { return values[MODE] == 2; }

@@ -200,6 +200,21 @@ fn an_actuator_node_that_was_down_during_a_trip_learns_it_from_its_partner() {
 }
 
 #[test]
+fn an_actuator_node_that_was_paused_during_two_trips_learns_the_last_from_its_running_partner() {
+    let mut site = Site::start_with_pairs();
+    let files = site.read_checkpoint_files();
+    site.signal_nodes(&["actuator1"], Signal::STOP);
+    ["trip --all", "reset --all", "trip --all"].iter().for_each(|command| _ = site.run_command(command, 0));
+    wait_until("the trip", || site.read_equipment_setpoints().values().any(|setpoints| setpoints.starts_with("0 0 3")));
+    site.stop_replicas(Signal::KILL);
+    files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    site.start_replicas();
+    site.wait_for_alarm("actuator0", "lacks an operator's trip", true);
+    site.signal_nodes(&["actuator1"], Signal::CONT);
+    site.wait_for_alarm("actuator1", "lacks an operator's trip", true);
+}
+
+#[test]
 fn the_sensor_nodes_follow_a_pair_that_accepts_repeated_period_numbers() {
     let mut site = Site::create_with_pairs();
     site.prepare_virtual_hosts();

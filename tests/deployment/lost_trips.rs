@@ -17,7 +17,7 @@ impl Site {
     }
 
     fn start_breaker_at_power() -> Self {
-        let mut site = create_breaker_site(&["DECLARES_TRIP_RANGE", "DECLARES_TRIP_SETPOINTS"]);
+        let mut site = create_breaker_site(&["DECLARES_TRIP_RANGE", "DECLARES_TRIP_SETPOINTS", "TRIPS_ON_OVERLOAD"]);
         site.start_devices();
         site.start_replicas();
         site.wait_for_recovery();
@@ -86,6 +86,39 @@ fn a_trip_outlasts_the_loss_of_all_replicas_disks_and_a_restart_of_the_actuator_
 }
 
 #[test]
+fn a_controllers_own_trip_outlasts_the_loss_of_all_replicas_disks_and_a_restart_of_the_actuator_node() {
+    let mut site = Site::start_breaker_at_power();
+    site.run_command("dispatch --all power=1000 mode=0", 0);
+    site.wait_for_applied_setpoints("0 2");
+    site.stop_replicas(Signal::KILL);
+    NODE_NAMES[..2].iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    REPLICA_NAMES.iter().for_each(|name| fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap());
+    site.start_devices();
+    site.start_replicas_without_trip();
+    wait_until("the held trip", || site.read_outputs().pop().is_some_and(|output| output.2 == "0 2"));
+    site.recover_by_trip_and_reset();
+    site.stop_all_nodes(Signal::TERM);
+    assert!(site.run_command("check data/actuator0 --controller-library libbreaker.so", 0).contains("violations 0"));
+}
+
+#[test]
+fn old_disks_from_within_any_earlier_trip_do_not_erase_the_last_one() {
+    let mut site = Site::start_breaker_at_power();
+    site.trip_loop();
+    let tripped_files = site.read_checkpoint_files();
+    site.recover_by_trip_and_reset();
+    let reset_files = site.read_checkpoint_files();
+    site.recover_by_trip_and_reset();
+    site.trip_loop();
+    site.roll_back_replicas(&tripped_files);
+    site.start_replicas();
+    site.wait_for_recovery();
+    site.roll_back_replicas(&reset_files);
+    site.start_replicas_without_trip();
+    site.recover_by_trip_and_reset();
+}
+
+#[test]
 fn a_replica_keeps_a_backup_of_the_trip_that_three_old_disks_lack() {
     let mut site = Site::start_breaker_at_power();
     let files = site.read_checkpoint_files();
@@ -123,9 +156,20 @@ fn a_site_returns_from_a_power_loss_after_a_reset_and_a_trip_that_its_actuator_n
 
 #[test]
 fn an_actuator_node_that_has_missed_a_restore_and_its_reset_applies_the_restored_state() {
+    restore_without_actuator_node(0);
+}
+
+#[test]
+fn an_actuator_node_that_has_missed_the_restore_of_a_backup_from_before_its_trips_applies_the_restored_state() {
+    restore_without_actuator_node(3);
+}
+
+/// `later_trip_count` trips follow the backup.
+fn restore_without_actuator_node(later_trip_count: usize) {
     let mut site = Site::start_breaker_at_power();
     site.recover_by_trip_and_reset();
     site.run_command("backup backup", 0);
+    (0..later_trip_count).for_each(|_| site.recover_by_trip_and_reset());
     site.stop_node("actuator0", Signal::TERM);
     site.run_command("restore backup --allow-restart", 1);
     site.stop_replicas(Signal::TERM);

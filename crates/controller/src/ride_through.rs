@@ -200,6 +200,14 @@ impl HeldSetpoints {
         }
     }
 
+    /// Replaces the unknown-state setpoints, if it holds those, by those of an operator's trip. A controller whose loop has had no
+    /// command may ignore the former.
+    pub fn assume_trip(&mut self) {
+        if std::mem::take(&mut self.is_state_unknown) {
+            self.values.copy_from_slice(self.program.get_trip_setpoints());
+        }
+    }
+
     /// Advances by `period_count` missed periods, at least 1.
     pub fn note_misses(&mut self, period_count: i64) {
         let is_refusing = std::mem::take(&mut self.is_refusing);

@@ -6,6 +6,7 @@ mod loop_locks;
 mod state;
 mod visit;
 
+use crate::applied_trips::create_classifier;
 use crate::constants::{WITNESS_PERIODS, get_silent_start_duration};
 use crate::device_kind::DeviceKind;
 use crate::fair_queue::list_links;
@@ -51,6 +52,7 @@ pub fn create_actuator_workers(
     let cluster = &node.cluster;
     let replicas = node.get_shards().flat_map(|shard| &shard.replicas);
     replicas.for_each(|&id| node.keyring.get_verifying_key(id).precompute_multiples());
+    let classifier = create_classifier(&cluster.program);
     let create_lane = |shard: &Shard| {
         let timeline = LaneTimeline::new(&node, shard, clock);
         let clock = timeline.timeline.convert_clock(clock);
@@ -64,7 +66,8 @@ pub fn create_actuator_workers(
             Loop {
                 actuator: Actuator::new(&cluster.settings, clock)
                     .with_saved_period(saved_period)
-                    .with_saved_trips(trips.get_history()),
+                    .with_saved_trips(trips.get_history())
+                    .with_classifier(classifier.clone()),
                 device,
                 held,
                 silent_until,

@@ -1,15 +1,44 @@
 //! The operator's trips in a state, and those that an actuator node has applied.
 
+use quorumloop_controller::Program;
 use quorumloop_controller::commands::CommandState;
-use quorumloop_protocol::Actuator;
-use quorumloop_wire::TripHistory;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use quorumloop_protocol::{Actuator, SetpointClassifier, SetpointKind};
+use quorumloop_wire::{CommandHistory, TripHistory, decode_floats};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 /// `command_bytes` is the command part of a loop's state.
 #[inline]
 pub fn read_trip_history(command_bytes: &[u8]) -> TripHistory {
     let (trip_count, is_tripped, tags) = CommandState::read_trips(command_bytes);
-    TripHistory::new(trip_count, is_tripped, tags)
+    if trip_count > 0 || is_tripped {
+        return TripHistory::new(trip_count, is_tripped, tags);
+    }
+    TripHistory::from_commands(match CommandState::read_earlier_command_flag(command_bytes) {
+        None => CommandHistory::Empty,
+        Some(false) => CommandHistory::InEpoch,
+        Some(true) => CommandHistory::BeforeEpoch,
+    })
+}
+
+/// Returns `None` unless `program` has trips.
+pub(crate) fn create_classifier(program: &Program) -> Option<SetpointClassifier> {
+    let (unknown, program) = (program.get_unknown_state_setpoints()?.to_vec(), program.clone());
+    Some(Arc::new(move |setpoints| {
+        let values = decode_floats(setpoints).zip(program.get_trip_setpoints()).enumerate();
+        let is_trip_value =
+            |(index, (value, &trip)): (usize, (f32, &f32))| value == trip || !program.is_trip(index, trip);
+        if decode_floats(setpoints).eq(unknown.iter().copied()) {
+            SetpointKind::UnknownState
+        } else if !values.clone().any(|(index, (value, _))| program.is_trip(index, value)) {
+            SetpointKind::Untripped
+        } else if values.clone().all(is_trip_value) {
+            SetpointKind::FullTrip
+        } else {
+            SetpointKind::Trip
+        }
+    }))
 }
 
 /// What an actuator node publishes of one loop, for the thread that saves it.
@@ -17,6 +46,9 @@ pub fn read_trip_history(command_bytes: &[u8]) -> TripHistory {
 pub struct AppliedTrips {
     bits: AtomicU64,
     is_refusing: AtomicBool,
+    /// The last report of the site's other actuator node.
+    partner_bits: AtomicU64,
+    has_partner_change: AtomicBool,
 }
 
 impl AppliedTrips {
@@ -31,7 +63,23 @@ impl AppliedTrips {
         self.bits.store(history.to_bits(), Relaxed);
     }
 
-    /// True from a quorum that lacks the last trip of [`Self::get_history`] until the next application.
+    /// Takes the [`Self::get_history`] of the site's other actuator node. A repeated one has no effect, so `trip` and `reset`
+    /// recover from an outdated partner.
+    pub fn store_partner_history(&self, history: TripHistory) {
+        if self.partner_bits.swap(history.to_bits(), Relaxed) != history.to_bits() {
+            self.has_partner_change.store(true, Release);
+        }
+    }
+
+    /// Call it before each poll of `actuator`.
+    #[inline]
+    pub(crate) fn deliver_partner_history(&self, actuator: &mut Actuator) {
+        if self.has_partner_change.load(Relaxed) && self.has_partner_change.swap(false, Acquire) {
+            actuator.add_partner_trips(TripHistory::from_bits(self.partner_bits.load(Relaxed)));
+        }
+    }
+
+    /// True from a quorum that lacks the last trip of [`Self::get_history`] until one that has it.
     pub fn is_refusing(&self) -> bool {
         self.is_refusing.load(Relaxed)
     }

@@ -28,6 +28,8 @@ pub struct PeriodsCopy {
     pub entries: Vec<TimelineEntry>,
     /// Empty before version 5.
     pub trips: BTreeMap<LoopId, TripHistory>,
+    /// The latest generation under which an actuator node has run, and its restore id. Absent before version 6.
+    pub restore: Option<(u32, u64)>,
 }
 
 /// Decodes what follows the cluster id in a copy of `version`.
@@ -56,7 +58,7 @@ pub fn read_periods(version: u32, reader: &mut Reader, context: &PeriodsContext)
             entries.extend(convert_shard_entry(hash, entry, context));
         }
     }
-    Ok(PeriodsCopy { sequence, boot_id, entries, trips: BTreeMap::new() })
+    Ok(PeriodsCopy { sequence, boot_id, entries, ..Default::default() })
 }
 
 /// Returns the shift without the part that compensated for a wrong clock, unless the clock is still wrong at `wall_time`.

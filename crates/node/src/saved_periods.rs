@@ -2,7 +2,9 @@
 //! refuses the periods in it, and the states that lack its trips. The crate's README has the format.
 
 use crate::{read_system_clock, write_atomically};
-use quorumloop_engine::{CHECKPOINT_PERIODS, Cluster, Layout, Node, SavedTimeline, Shard, TimelineEntry};
+use quorumloop_engine::{
+    CHECKPOINT_PERIODS, Cluster, Layout, Node, SavedTimeline, Shard, TimelineEntry, read_trip_history,
+};
 use quorumloop_migration::{PeriodsContext, PeriodsCopy, read_periods};
 use quorumloop_wire::{ClusterId, DecodeError, LoopId, Period, Reader, Time, TripHistory};
 use std::collections::BTreeMap;
@@ -14,7 +16,9 @@ use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: &[u8; 8] = b"QLPERIOD";
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
+/// The first with trips. It has no restore id.
+const TRIP_VERSION: u32 = 5;
 /// The first with the present entries. It has no trips.
 const LOOP_RANGE_VERSION: u32 = 4;
 /// Each copy fills whole blocks of this size, so that a torn write cannot damage the other.
@@ -30,8 +34,10 @@ const UNSAVED_DURATION_MAX: Time = 2_000_000_000;
 pub struct SavedPeriods {
     /// If several have a loop of a shard, the latest counts.
     entries: Vec<TimelineEntry>,
-    /// Only on an actuator node, and only for the loops that have had a trip.
+    /// Only on an actuator node, and only for the loops that have had a command.
     trips: BTreeMap<LoopId, TripHistory>,
+    /// The latest generation under which an actuator node has run, and its restore id.
+    restore: Option<(u32, u64)>,
 }
 
 /// Returns a hash that differs between boots of the host, and so identifies the origin of the monotonic clock; 0 if it is unknown.
@@ -72,7 +78,7 @@ impl SavedPeriods {
                 .take_if(|offset| boot_id == 0 || boot_id != copy.boot_id || offset.unsigned_abs() >= TIME_MAX as u64);
             (0..TIME_MAX).contains(&entry.time)
         });
-        Self { entries: copy.entries, trips: copy.trips }
+        Self { entries: copy.entries, trips: copy.trips, restore: copy.restore }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -151,6 +157,11 @@ impl SavedPeriods {
             bytes.extend(loop_id.to_le_bytes());
             bytes.extend(trips.to_bits().to_le_bytes());
         }
+        if let Some((generation, restore_id)) = self.restore {
+            bytes.extend([&[1][..], &generation.to_le_bytes(), &restore_id.to_le_bytes()].concat());
+        } else {
+            bytes.push(0);
+        }
         bytes.resize(bytes.len().next_multiple_of(BLOCK_SIZE), 0);
         let checksum = xxh3_64(&bytes[8..]);
         bytes[..8].copy_from_slice(&checksum.to_le_bytes());
@@ -182,8 +193,11 @@ fn decode_copy(
         let (shift, offset) = (read_word(reader)? as Time, read_word(reader)? as Time);
         copy.entries.push(TimelineEntry { loops, time, shift, offset: Some(offset) });
     }
-    for _ in 0..if version > LOOP_RANGE_VERSION { reader.read_u32()? } else { 0 } {
+    for _ in 0..if version >= TRIP_VERSION { reader.read_u32()? } else { 0 } {
         copy.trips.insert(reader.read_u32()?, TripHistory::from_bits(read_word(reader)?));
+    }
+    if version > TRIP_VERSION && reader.read_array()? == [1] {
+        copy.restore = Some((reader.read_u32()?, read_word(reader)?));
     }
     Ok(Some(copy))
 }
@@ -200,6 +214,10 @@ fn estimate_applied_time(entry: &TimelineEntry, monotonic: Time) -> Time {
     time.clamp(entry.time, entry.time + UNSAVED_DURATION_MAX)
 }
 
+fn get_restore(cluster: &Cluster) -> (u32, u64) {
+    (cluster.generation, cluster.get_sites().get_restore_id())
+}
+
 impl AppliedPeriods {
     /// Gives each shard of `node` the last period that an earlier process may have applied on any of its loops, and each loop its trips.
     pub fn read_from_directory(node: &mut Node, data_directory: &Path, monotonic: Time) -> Self {
@@ -210,8 +228,14 @@ impl AppliedPeriods {
             Some((shard.id, SavedTimeline { period, ..Default::default() }))
         };
         node.saved_timelines = BTreeMap::from_iter(node.get_shards().filter_map(find_timeline)).into();
+        let ((generation, restore_id), program) = (get_restore(&node.cluster), &node.cluster.program);
+        let is_restored = saved.restore.is_some_and(|saved| saved.0 < generation && saved.1 != restore_id);
         for (loop_id, trips) in node.list_applied_trips() {
-            trips.restore_history(saved.get_trips(loop_id));
+            // The operator has signed the restore after the saved trips, so the restored state need not have those.
+            let (history, start_state) = (saved.get_trips(loop_id), program.find_start_state(loop_id));
+            let restored =
+                start_state.filter(|_| is_restored).map(|it| read_trip_history(program.get_command_bytes(it)));
+            trips.restore_history(restored.map_or(history, |restored| history.add_restore(restored)));
         }
         Self { saved, writer: PeriodWriter::new(SavedPeriods::get_path(data_directory), node.cluster.id) }
     }
@@ -234,6 +258,7 @@ impl AppliedPeriods {
             Some(saved_entry.cloned().unwrap_or(TimelineEntry { loops, time, shift: 0, offset }))
         });
         periods.trips.extend(self.list_unsaved_trips(node));
+        periods.restore = periods.restore.max(Some(get_restore(&node.cluster)));
         if node.cluster.generation > 0 {
             periods.retain_loops(&node.cluster);
         }
@@ -294,7 +319,7 @@ mod tests {
 
     fn create_periods(shard_count: LoopId, time: Time) -> SavedPeriods {
         let entries = (0..shard_count).map(|index| create_entry(2 * index..2 * index + 2, time)).collect();
-        SavedPeriods { entries, trips: [(1, TripHistory::new(3, true, [8, 9]))].into() }
+        SavedPeriods { entries, trips: [(1, TripHistory::new(3, true, [8, 9]))].into(), restore: Some((2, 77)) }
     }
 
     fn call_with_context<Output>(function: impl FnOnce(&PeriodsContext) -> Output) -> Output {
@@ -345,10 +370,18 @@ mod tests {
     fn a_file_of_version_4_has_its_entries_and_no_trips() {
         let path = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/data/release-0.5.0/actuator-periods"));
         let cluster_id = std::fs::read(path).unwrap()[20..36].try_into().unwrap();
-        let SavedPeriods { entries, trips } =
+        let SavedPeriods { entries, trips, .. } =
             call_with_context(|context| SavedPeriods::read_file(path, &cluster_id, context));
         let times = Vec::from_iter(entries.into_iter().map(|entry| (entry.loops, entry.time)));
         assert_eq!((times, trips.len()), (vec![(0..1, 1_799_593_995_220_000_000)], 0));
+    }
+
+    #[test]
+    fn a_file_of_version_5_has_its_trips_and_no_restore() {
+        let path = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/data/commit-df59ef49/actuator-periods"));
+        let cluster_id = std::fs::read(path).unwrap()[20..36].try_into().unwrap();
+        let saved = call_with_context(|context| SavedPeriods::read_file(path, &cluster_id, context));
+        assert_eq!((saved.has_loop(0), saved.get_trips(0).is_tripped(), saved.restore), (true, true, None));
     }
 
     #[test]

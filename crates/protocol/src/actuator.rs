@@ -1,7 +1,8 @@
 //! One loop's actuator: counts signed votes, and either applies before the deadline or signals the miss.
 
 use crate::output_tally::{Quorum, Tally};
-use crate::{ACTUATOR_SUSPICION_PERIODS, Clock, Rejection, Settings, Timing};
+use crate::trip_guard::{Admission, TripGuard};
+use crate::{ACTUATOR_SUSPICION_PERIODS, Clock, Rejection, SetpointClassifier, Settings, Timing};
 use quorumloop_wire::{Epoch, OutputStatement, Period, ReplicaSet, Time, TripHistory};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -30,23 +31,14 @@ pub struct Actuator {
     action_due_at: Time,
     /// The clock's offset at the last poll.
     offset: Time,
-    /// Of the last application, also by an earlier process, or of a tripped quorum that has followed it in the same period.
-    /// See [`select_history`] for the exception.
-    trips: TripHistory,
-    /// The last period whose quorum lacked the last of those trips, or 0 after a later application.
+    guard: TripGuard,
+    /// The last period whose quorum lacked a trip that `guard` knows, or 0 after a later one that did not.
     refused_period: Period,
     /// At most one replica.
     suspects: ReplicaSet,
     suspected_until: Period,
     /// For the current period and the next, which a replica whose clock is ahead may already send.
     tallies: [Tally; 2],
-}
-
-/// Returns the history to keep after a quorum for `agreed`. An old disk from within the preceding trip must not erase the last one.
-/// A new trip or a restore has a new tag, so it replaces `kept`.
-#[inline]
-fn select_history(kept: TripHistory, agreed: TripHistory) -> TripHistory {
-    if kept.extends_history(agreed) { kept } else { agreed }
 }
 
 impl Actuator {
@@ -61,7 +53,7 @@ impl Actuator {
             excluded_until: clock.monotonic + settings.timing.delay_bound_ns,
             action_due_at: Time::MAX,
             offset: clock.get_offset(),
-            trips: TripHistory::default(),
+            guard: TripGuard::default(),
             refused_period: 0,
             suspects: ReplicaSet::EMPTY,
             suspected_until: 0,
@@ -77,8 +69,21 @@ impl Actuator {
 
     /// Takes the last [`Self::get_trips`] of an earlier process.
     #[must_use]
-    pub fn with_saved_trips(self, trips: TripHistory) -> Self {
-        Self { trips, ..self }
+    pub fn with_saved_trips(mut self, trips: TripHistory) -> Self {
+        self.guard.kept = trips;
+        self
+    }
+
+    /// `classifier` must be present if the controller has trips.
+    #[must_use]
+    pub fn with_classifier(mut self, classifier: Option<SetpointClassifier>) -> Self {
+        self.guard.classifier = classifier;
+        self
+    }
+
+    /// Takes the [`Self::get_trips`] of the site's other actuator node.
+    pub fn add_partner_trips(&mut self, trips: TripHistory) {
+        self.guard.kept = self.guard.kept.add_partner_history(trips);
     }
 
     /// `replica` must have signed `vote`. Returns false if the vote is repeated or for another period, and so has no effect.
@@ -89,10 +94,14 @@ impl Actuator {
         let times = self.timing.get_tick(vote.period - 1)..self.timing.get_tick(vote.period + 1);
         let is_open = vote.period >= self.open_period && vote.period > self.saved_period;
         // The quorum that was applied may have been that of a second history, which lacks the trip.
-        let may_reveal_trip = vote.trips.is_tripped() && vote.period == self.applied_period && !self.trips.is_tripped();
+        let may_reveal_trip =
+            vote.trips.is_tripped() && vote.period == self.applied_period && !self.guard.kept.is_tripped();
         let is_stored = (is_open || may_reveal_trip) && times.contains(&clock.now) && tally.store_vote(replica, vote);
-        if is_stored && may_reveal_trip {
-            self.trips = tally.find_agreed_trip().map_or(self.trips, |agreed| select_history(self.trips, agreed));
+        if is_stored
+            && may_reveal_trip
+            && let Some((epoch, trips)) = tally.find_agreed_trip()
+        {
+            self.guard.note_trip(epoch, trips);
         }
         Ok(is_stored)
     }
@@ -134,12 +143,12 @@ impl Actuator {
             return None;
         }
         let Quorum { epoch, trips, setpoints, voters } = tally.find_quorum()?;
-        if !trips.may_follow(self.trips) {
+        let admission = self.guard.admit_quorum(epoch, trips, setpoints);
+        self.refused_period = if admission == Admission::Granted { 0 } else { period };
+        if admission == Admission::Refused {
             // The period stays open, because the other 2 replicas may have the trip.
-            self.refused_period = period;
             return None;
         }
-        (self.trips, self.refused_period) = (select_history(self.trips, trips), 0);
         (self.open_period, self.applied_period, self.action_due_at) = (period + 1, period, action_due_at);
         if let Some(replica) = tally.find_differing_voter(voters) {
             self.suspects = ReplicaSet::from_replica(replica);
@@ -163,10 +172,10 @@ impl Actuator {
     /// Returns the history whose last trip every untripped quorum must have. The caller saves each change.
     #[inline]
     pub fn get_trips(&self) -> TripHistory {
-        self.trips
+        self.guard.kept
     }
 
-    /// Returns the last period whose quorum lacked that trip, unless there has been an application since.
+    /// Returns the last period whose quorum lacked that trip, unless a later one has had it.
     #[inline]
     pub fn find_refused_period(&self) -> Option<Period> {
         (self.refused_period != 0).then_some(self.refused_period)

@@ -32,6 +32,7 @@ mod stall;
 mod step;
 mod timeline;
 mod transfer;
+mod trip_guard;
 mod vouchers;
 
 pub use actuator::{Action, Actuator};
@@ -49,3 +50,4 @@ pub use replica::{Output, Replica};
 pub use settings::*;
 pub use step::{Priority, StepFailure, StepJob};
 pub use timeline::{FenceGuard, SavedTimeline, Timeline, TimelineRole, UsedPeriods};
+pub use trip_guard::{SetpointClassifier, SetpointKind};

@@ -112,11 +112,10 @@ impl Tally {
         is_first
     }
 
-    /// Returns the history of the final quorum, if there is one and it is tripped.
+    /// Returns the epoch and the history of the final quorum, if there is one and it is tripped.
     #[inline]
-    pub fn find_agreed_trip(&self) -> Option<TripHistory> {
-        let (_, trips) = self.final_votes.positions[self.final_voters.iter().next()?]?;
-        trips.is_tripped().then_some(trips)
+    pub fn find_agreed_trip(&self) -> Option<(Epoch, TripHistory)> {
+        self.final_votes.positions[self.final_voters.iter().next()?].filter(|(_, trips)| trips.is_tripped())
     }
 
     pub fn discard_votes(&mut self, replica: usize) {

@@ -49,7 +49,7 @@ pub use replica_set::ReplicaSet;
 pub use report::{EpochProposal, REPORT_CHECKPOINT_COUNT_MAX, REPORT_TAG_COUNT_MAX, Report, ValueTag};
 pub use sample::Sample;
 pub use status::{ExpansionBuffer, Field, History, PreparedTable, STATUS_SIZE_MAX, Status};
-pub use trip_history::{TRIP_TAG_COUNT, TripHistory};
+pub use trip_history::{CommandHistory, TRIP_TAG_COUNT, TripHistory};
 pub use value::{Frames, Input, Value, ValueDigest, ValueView};
 pub use verifying_key::VerifyingKey;
 

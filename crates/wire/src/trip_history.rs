@@ -1,11 +1,24 @@
 //! What a vote says about the operator's trips in the state that has produced it.
 
-const COUNT_MAX: u32 = (1 << 31) - 1;
+const COUNT_MAX: u32 = (1 << 29) - 1;
+/// With [`REQUIRES_RESET`]: the actuator has seen the trips go back, so the count orders nothing.
+const HAS_FORKED: u64 = 1 << 29;
+/// See [`TripHistory::require_reset`]. No vote has it.
+const REQUIRES_RESET: u64 = 1 << 30;
 const IS_TRIPPED: u64 = 1 << 31;
 /// The trips that a history can identify.
 pub const TRIP_TAG_COUNT: usize = 2;
 
-/// The default is the history of a loop that has had no trip.
+/// Since when a loop without any operator's trip has had commands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CommandHistory {
+    Empty,
+    /// The state shows none from before its epoch.
+    InEpoch,
+    BeforeEpoch,
+}
+
+/// The default is the history of a loop that has had no trip and no command.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TripHistory(u64);
 
@@ -15,6 +28,12 @@ impl TripHistory {
     pub fn new(trip_count: u32, is_tripped: bool, tags: [u16; TRIP_TAG_COUNT]) -> Self {
         let tag_bits = u64::from(tags[0]) << 32 | u64::from(tags[1]) << 48;
         Self(u64::from(trip_count.min(COUNT_MAX)) | (u64::from(is_tripped) * IS_TRIPPED) | tag_bits)
+    }
+
+    /// The history of a loop without any trip. `commands` takes the unused second tag.
+    #[inline]
+    pub fn from_commands(commands: CommandHistory) -> Self {
+        Self::new(0, false, [0, commands as u16])
     }
 
     #[inline]
@@ -33,6 +52,33 @@ impl TripHistory {
         self.0 & IS_TRIPPED != 0
     }
 
+    /// Returns `None` once the loop has had a trip.
+    pub fn find_command_history(self) -> Option<CommandHistory> {
+        use CommandHistory::*;
+        let history = [Empty, InEpoch, BeforeEpoch].get(usize::from(self.get_tags()[1]));
+        history.copied().filter(|_| self.get_trip_count() == 0)
+    }
+
+    /// For an actuator that may know a trip which this history lacks. No untripped history follows the result.
+    #[must_use]
+    pub fn require_reset(self) -> Self {
+        Self(self.0 | REQUIRES_RESET)
+    }
+
+    /// Undoes [`Self::require_reset`].
+    #[must_use]
+    pub fn waive_reset(self) -> Self {
+        Self(self.0 & !(REQUIRES_RESET | HAS_FORKED))
+    }
+
+    fn requires_reset(self) -> bool {
+        self.0 & REQUIRES_RESET != 0
+    }
+
+    fn add_flags_of(self, other: Self) -> Self {
+        Self(self.0 | other.0 & (REQUIRES_RESET | HAS_FORKED))
+    }
+
     fn get_trip_count(self) -> u32 {
         self.0 as u32 & COUNT_MAX
     }
@@ -44,22 +90,65 @@ impl TripHistory {
     /// True if a state with this history may drive equipment that has last got the history `applied`.
     #[inline]
     pub fn may_follow(self, applied: Self) -> bool {
-        self == applied || self.is_tripped() || self.has_last_trip(applied)
+        self.is_tripped() || !applied.requires_reset() && self.has_last_trip(applied)
+    }
+
+    /// Returns the history to keep after a quorum for the tripped history `agreed`.
+    #[must_use]
+    pub fn add_agreed_trip(self, agreed: Self) -> Self {
+        if self.extends_history(agreed) {
+            return self;
+        }
+        // A new trip on old or empty disks looks like an old disk from within a forgotten one. Only a `reset` tells them apart.
+        if agreed.has_last_trip(self) {
+            return agreed.add_flags_of(self);
+        }
+        Self(agreed.0 | (u64::from(!agreed.is_beyond_tags_of(self)) * HAS_FORKED)).require_reset().add_flags_of(self)
+    }
+
+    /// Returns the history to keep once the other actuator node of the site has reported `partner` as its own.
+    #[must_use]
+    pub fn add_partner_history(self, partner: Self) -> Self {
+        let is_reset_of_own_trip = self.0 ^ partner.0 == IS_TRIPPED && self.is_tripped() && !self.requires_reset();
+        if is_reset_of_own_trip || partner.extends_history(self) {
+            return partner.add_flags_of(self);
+        }
+        // A partner that has stopped during an earlier trip, or has kept an abandoned history, must not stop this node.
+        let may_be_later = partner.0 & HAS_FORKED != 0 || !self.is_beyond_tags_of(partner);
+        if !partner.is_tripped() || !may_be_later || self.has_tag_of(partner) {
+            return self;
+        }
+        // Two tripped nodes would otherwise swap their histories without end.
+        if self.is_tripped() { self.require_reset() } else { self.add_agreed_trip(partner) }
+    }
+
+    /// Returns the history to keep once the node's configuration shows a new `restore`, whose trip has the history `restored`.
+    #[must_use]
+    pub fn add_restore(self, restored: Self) -> Self {
+        // The node may have applied that trip under its former configuration.
+        let is_related = self.has_tag_of(restored) || restored.extends_history(self) && !self.requires_reset();
+        if is_related { self } else { restored }
     }
 
     /// True if this history has a further trip, and its tags prove that it continues `earlier`. A higher count alone can be that of
     /// an abandoned history.
-    pub fn extends_history(self, earlier: Self) -> bool {
+    fn extends_history(self, earlier: Self) -> bool {
         self.get_trip_count().checked_sub(earlier.get_trip_count()) == Some(1)
             && self.get_tags()[1] == earlier.get_tags()[0]
     }
 
-    #[cold]
+    /// True if the tags prove that this history has the last trip of `other`.
+    fn has_tag_of(self, other: Self) -> bool {
+        self.get_trip_count() >= other.get_trip_count() && self.get_tags().contains(&other.get_tags()[0])
+    }
+
     fn has_last_trip(self, applied: Self) -> bool {
-        let Some(later_count) = self.get_trip_count().checked_sub(applied.get_trip_count()) else { return false };
         // Beyond the tags, another history cannot be ruled out. That is acceptable only if the applied trip has had its reset.
-        self.get_tags().contains(&applied.get_tags()[0])
-            || later_count as usize >= TRIP_TAG_COUNT && !applied.is_tripped()
+        self.has_tag_of(applied) || self.is_beyond_tags_of(applied) && !applied.is_tripped()
+    }
+
+    fn is_beyond_tags_of(self, earlier: Self) -> bool {
+        self.get_trip_count() >= earlier.get_trip_count() + TRIP_TAG_COUNT as u32
     }
 }
 

@@ -98,6 +98,10 @@ impl Actuation {
         if let Some(applied) = self.missing_trips.take()
             && self.voted_trips.iter().flatten().filter(|trips| !trips.may_follow(applied)).count() >= quorum
         {
+            // In earlier recordings, a new process keeps the unknown-state setpoints.
+            if !decode_floats(setpoints).eq(self.held.get_values().iter().copied()) {
+                self.held.assume_trip();
+            }
             return true;
         }
         for (vote, agreed) in self.refusable_votes.iter().filter(|(vote, _)| vote.period == period) {

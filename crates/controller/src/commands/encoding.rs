@@ -318,6 +318,17 @@ impl CommandState {
         (header.trip_count.get(), header.flags & IS_TRIPPED != 0, header.get_trip_tags())
     }
 
+    /// Returns `None` if the command part `bytes` has had no command in force, and otherwise whether it shows one from before
+    /// its epoch.
+    #[inline]
+    pub fn read_earlier_command_flag(bytes: &[u8]) -> Option<bool> {
+        let (header, _) = Header::ref_from_prefix(bytes).expect("bytes is a command part");
+        let epoch = header.epoch.get_period();
+        let has_earlier_receipt = || (0..epoch).contains(&split_receipts(header).0[0].effect.get());
+        (header.flags & HAS_HAD_COMMAND != 0)
+            .then(|| header.change_period.get_period() < epoch || has_earlier_receipt())
+    }
+
     /// True if every step from the command part `bytes` outputs the trip setpoints, until one gets a command's frame.
     #[inline]
     pub fn is_tripped_without_values(bytes: &[u8]) -> bool {

@@ -18,8 +18,9 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 const ALARM_PERIOD_COUNT_MIN: Period = 4;
 const ALARM_CAUSE: &str = "the replicas use period numbers that this node has already applied, so it signals misses \
     until those have passed. To apply them again, stop it and delete the file `periods` in its data directory";
-const MISSING_TRIP_CAUSE: &str = "the replicas run a state that lacks an operator's trip which this node has applied, so it \
-    signals misses. Run `quorumloop trip` and then `quorumloop reset`, and send the commands again, or use `quorumloop restore`";
+const MISSING_TRIP_CAUSE: &str = "the replicas run a state that lacks an operator's trip which this node has \
+    applied, or all of the loop's history, so it applies only trips. Run `quorumloop trip` and then `quorumloop reset`, and send the \
+    commands again, or use `quorumloop restore`";
 
 /// Returns the last period that an earlier process may have applied, or 0.
 fn get_restored_period(node: &Node, shard: &Shard) -> Period {

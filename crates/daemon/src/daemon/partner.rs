@@ -42,13 +42,39 @@ impl Request for PresenceRequest {
     type Response = BTreeMap<ShardId, Vec<Range<Time>>>;
 }
 
-/// Asks an actuator node for the bits of each loop's [`TripHistory`].
+/// Tells an actuator node the sender's trips, and asks for its own.
 #[derive(Serialize, Deserialize)]
-struct TripRequest;
+struct TripReport {
+    restore_id: u64,
+    /// The bits of each [`TripHistory`] but the default.
+    histories: BTreeMap<LoopId, u64>,
+}
 
-impl Request for TripRequest {
-    const NAME: &'static str = "applied_trips";
-    type Response = BTreeMap<LoopId, u64>;
+impl Request for TripReport {
+    const NAME: &'static str = "exchange_trips";
+    type Response = Self;
+}
+
+impl TripReport {
+    fn from_node(node: &Node) -> Self {
+        let histories = node.list_applied_trips().map(|(loop_id, trips)| (loop_id, trips.get_history().to_bits()));
+        let restore_id = node.cluster.get_sites().get_restore_id();
+        Self { restore_id, histories: histories.filter(|&(_, bits)| bits != 0).collect() }
+    }
+
+    /// The histories from before a `restore` are abandoned, so a report counts only under the same one.
+    fn store_in_node(&self, node: &Node) {
+        let has_same_restore = self.restore_id == node.cluster.get_sites().get_restore_id();
+        for (loop_id, trips) in node.list_applied_trips().filter(|_| has_same_restore) {
+            self.histories.get(&loop_id).inspect(|&&bits| trips.store_partner_history(TripHistory::from_bits(bits)));
+        }
+    }
+}
+
+fn exchange_trips(configuration: &Configuration, node: &Node, partner: NodeId) -> anyhow::Result<()> {
+    let request = TripReport::from_node(node);
+    send_request(configuration, configuration.get_node(partner), &request, REQUEST_TIMEOUT)?.store_in_node(node);
+    Ok(())
 }
 
 fn find_partner(configuration: &Configuration, node_id: NodeId) -> Option<NodeId> {
@@ -57,9 +83,10 @@ fn find_partner(configuration: &Configuration, node_id: NodeId) -> Option<NodeId
 }
 
 pub fn add_trip_handler(handlers: &mut Handlers, current_host: CurrentHost) {
-    handlers.add_handler(move |TripRequest| {
+    handlers.add_handler(move |report: TripReport| {
         let host = current_host.get_host();
-        Ok(host.get_node().list_applied_trips().map(|(id, trips)| (id, trips.get_history().to_bits())).collect())
+        report.store_in_node(host.get_node());
+        Ok(TripReport::from_node(host.get_node()))
     });
 }
 
@@ -67,21 +94,34 @@ pub fn add_trip_handler(handlers: &mut Handlers, current_host: CurrentHost) {
 pub fn adopt_partner_trips(configuration: Arc<Configuration>, node: &Node) -> io::Result<()> {
     let Some(partner) = find_partner(&configuration, node.get_id()) else { return Ok(()) };
     // The request's own timeout does not cover the lookup of the partner's name.
-    let (sender, responses) = channel();
+    let ((sender, results), node) = (channel(), node.clone());
     quorumloop_node::spawn_service_thread("trips", move || {
-        _ = sender.send(send_request(&configuration, configuration.get_node(partner), &TripRequest, REQUEST_TIMEOUT));
+        _ = sender.send(exchange_trips(&configuration, &node, partner));
     })?;
-    let Ok(Ok(histories)) = responses.recv_timeout(TRIP_REQUEST_TIMEOUT) else {
+    if !matches!(results.recv_timeout(TRIP_REQUEST_TIMEOUT), Ok(Ok(()))) {
         tracing::info!("the other actuator node does not answer, so this one knows only the trips that it has applied");
-        return Ok(());
-    };
-    for (loop_id, trips) in node.list_applied_trips() {
-        let history = histories.get(&loop_id).map(|&bits| TripHistory::from_bits(bits)).unwrap_or_default();
-        if history.extends_history(trips.get_history()) {
-            trips.restore_history(history);
-        }
     }
     Ok(())
+}
+
+/// Starts a thread that tells the partner each change of this node's trips, until it has answered, and repeats them while this
+/// node refuses a state. The partner may have missed a trip, and then applies that state.
+pub fn start_trip_exchange(
+    current_host: CurrentHost,
+    read_configuration: impl Fn() -> Arc<Configuration> + Send + 'static,
+) -> io::Result<()> {
+    let mut delivered = None;
+    let send_changes = move || loop {
+        std::thread::sleep(POLL_INTERVAL);
+        let (configuration, node) = (read_configuration(), current_host.get_host().get_node().clone());
+        let Some(partner) = find_partner(&configuration, node.get_id()) else { continue };
+        let message = Some((partner, TripReport::from_node(&node).histories));
+        let is_due = delivered != message || node.list_applied_trips().any(|(_, trips)| trips.is_refusing());
+        if is_due && exchange_trips(&configuration, &node, partner).is_ok() {
+            delivered = message;
+        }
+    };
+    quorumloop_node::spawn_service_thread("trips", send_changes).map(drop)
 }
 
 pub fn add_presence_handler(handlers: &mut Handlers, observer: SharedObserver) {

@@ -58,6 +58,7 @@ impl Actuation {
         let polled_loops = if is_due { LoopSet::ALL } else { ready_loops } - masked_loops;
         for loop_index in polled_loops.into_iter().take_while(|&index| index < lane.shard.loops.len()) {
             let Some(mut state) = visit.lock_loop(loop_index) else { continue };
+            shared.applied_trips[loop_index].deliver_partner_history(&mut state.actuator);
             self.poll_loop(lane.shard.loops.start + loop_index as LoopId, &mut state, visit);
             shared.demand.publish_loop(loop_index, &state.actuator);
             if shared.applied_trips[loop_index].publish_actuator(&state.actuator) {
@@ -123,6 +124,11 @@ impl Actuation {
     ) {
         let last_period = first_period + period_count - 1;
         let was_latched = state.held.is_latched();
+        let lacks_trip =
+            state.actuator.find_refused_period().is_some_and(|period| (first_period..=last_period).contains(&period));
+        if lacks_trip {
+            state.held.assume_trip();
+        }
         state.held.note_misses(period_count);
         if visit.latest_clock.monotonic >= state.silent_until {
             state.device.signal_miss(last_period, state.held.get_values());
@@ -134,7 +140,7 @@ impl Actuation {
         encode_floats(state.held.get_values(), &mut self.setpoint_bytes);
         let setpoints = &self.setpoint_bytes;
         visit.update_block_time();
-        if state.actuator.find_refused_period().is_some_and(|period| (first_period..=last_period).contains(&period)) {
+        if lacks_trip {
             visit.block.push_record(&Record::TripMissing { loop_id, trips: state.actuator.get_trips() });
         }
         if was_latched {

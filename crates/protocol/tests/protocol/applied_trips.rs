@@ -1,8 +1,9 @@
 //! An actuator runs no state that lacks a trip which it has applied, and a trip's vote does not wait for its step.
 
 use crate::fixture::{EPOCH, Node, create_certificate, create_clock, create_settings};
-use quorumloop_protocol::{Action, Actuator, FrameLayout, Replica, Settings};
-use quorumloop_wire::{Body, Input, OutputStatement, Period, TripHistory};
+use quorumloop_protocol::{Action, Actuator, FrameLayout, Replica, SetpointKind, Settings};
+use quorumloop_wire::{Body, CommandHistory, Epoch, Input, OutputStatement, Period, TripHistory};
+use std::sync::Arc;
 
 const START: Period = 5000;
 
@@ -12,10 +13,18 @@ fn create_history(trip_count: u16, is_tripped: bool) -> TripHistory {
 
 /// Delivers the votes of replicas 0 and 1, and then any of 2 and 3. Returns the index of the quorum that is applied.
 fn deliver_quorums(actuator: &mut Actuator, period: Period, quorums: &[TripHistory]) -> Option<u8> {
+    deliver_in_epoch(actuator, (1, period), quorums)
+}
+
+pub fn deliver_in_epoch(
+    actuator: &mut Actuator,
+    (epoch, period): (Epoch, Period),
+    quorums: &[TripHistory],
+) -> Option<u8> {
     let (clock, mut applied_index) = (create_clock(period, 4), None);
     for (index, &trips) in quorums.iter().enumerate() {
         let setpoints = &[index as u8; 4];
-        let vote = OutputStatement { loop_id: 0, epoch: 1, period, trips, early_slot: None, setpoints };
+        let vote = OutputStatement { loop_id: 0, epoch, period, trips, early_slot: None, setpoints };
         (2 * index..2 * index + 2).for_each(|replica| _ = actuator.store_vote(replica, &vote, clock).unwrap());
         while let Some(action) = actuator.poll_action(clock) {
             if let Action::Apply { setpoints, .. } = action {
@@ -62,6 +71,34 @@ fn late_votes_from_within_the_preceding_trip_do_not_erase_the_last_trip() {
     let (mut actuator, quorums) = (create_actuator(), [create_history(2, false), create_history(1, true)]);
     assert_eq!(deliver_quorums(&mut actuator, START, &quorums), Some(0));
     assert_eq!(deliver_quorums(&mut actuator, START + 1, &[create_history(1, false)]), None);
+}
+
+#[test]
+fn a_new_process_refuses_a_first_start_of_a_loop_that_has_had_a_command() {
+    use CommandHistory::*;
+    use SetpointKind::*;
+    const KINDS: [SetpointKind; 4] = [UnknownState, FullTrip, Trip, Untripped];
+    for (saved, quorums, expected) in [
+        (Empty, vec![(Empty, UnknownState), (Empty, Untripped), (InEpoch, Untripped)], vec![true; 3]),
+        (Empty, vec![(InEpoch, UnknownState), (InEpoch, Untripped)], vec![true; 2]),
+        (InEpoch, vec![(Empty, UnknownState), (Empty, FullTrip), (InEpoch, Untripped)], vec![false, true, false]),
+        (BeforeEpoch, vec![(InEpoch, UnknownState), (InEpoch, Untripped), (InEpoch, Trip)], vec![true, false, false]),
+        (InEpoch, vec![(InEpoch, UnknownState), (InEpoch, Trip), (InEpoch, Untripped)], vec![true; 3]),
+        (InEpoch, vec![(BeforeEpoch, UnknownState), (BeforeEpoch, Untripped)], vec![true; 2]),
+        (InEpoch, vec![(InEpoch, Untripped), (Empty, Untripped)], vec![true; 2]),
+    ] {
+        let mut actuator = create_actuator()
+            .with_saved_trips(TripHistory::from_commands(saved))
+            .with_classifier(Some(Arc::new(|setpoints| KINDS[usize::from(setpoints[0])])));
+        let results = (START..).zip(&quorums).map(|(period, &(commands, kind))| {
+            let (clock, setpoints) = (create_clock(period, 4), &[kind as u8; 4]);
+            let trips = TripHistory::from_commands(commands);
+            let vote = OutputStatement { loop_id: 0, epoch: 1, period, trips, early_slot: None, setpoints };
+            (0..2).for_each(|replica| _ = actuator.store_vote(replica, &vote, clock).unwrap());
+            std::iter::from_fn(|| actuator.poll_action(clock).map(|it| matches!(it, Action::Apply { .. }))).any(|it| it)
+        });
+        assert_eq!(Vec::from_iter(results), expected, "saved={saved:?}, quorums={quorums:?}");
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod abandoned_offers;
 mod actuator;
 mod agreement;
 mod applied_trips;
+mod applied_trips_campaign;
 mod ballots;
 mod bit_set;
 mod bounded_backlog;
