@@ -58,12 +58,17 @@ struct Cell {
     has_interval_form: bool,
     /// The time has a usual notation of an offset: `T08:00-09:00`, `08:00:00-09:00`, `08:00:00-09` or `08:00-0900`.
     is_iso_form: bool,
+    /// The time has the complete form of RFC 3339, `T08:00:00-09:00`, which no interval has.
+    is_timestamp: bool,
 }
 
 /// The hundredths of an hour for each multiple of 5 minutes, up to those that cannot be minutes.
 const DECIMAL_HOUR_FRACTIONS: [i8; 8] = [0, 8, 17, 25, 33, 42, 50, 58];
 /// The most by which a zone's offset changes with the season.
 const SEASONAL_CHANGE_MAX_S: i32 = 3600;
+const AMERICAN_OFFSET_MAX_S: i32 = -3 * 3600;
+/// An interval that passes midnight is at most this long.
+const HALF_DAY_S: i32 = 12 * 3600;
 
 fn parse_name(text: &str, formats: [&str; 2]) -> Option<strtime::BrokenDownTime> {
     formats.into_iter().find_map(|format| strtime::parse(format, text).ok())
@@ -91,6 +96,10 @@ impl Cell {
             )
         };
         let is_iso_form = date.ends_with(['T', 't']) || clock.split_once('-').is_some_and(has_offset_notation);
+        let is_timestamp = date.ends_with(['T', 't'])
+            && clock
+                .split_once('-')
+                .is_some_and(|(start, end)| start.matches(':').count() == 2 && end.trim().len() <= 5);
         let has_interval_form = !clock.contains('[') && clock.split_once('-').is_some_and(is_interval);
         let split_meridiem =
             |&(prefix, suffix)| Some((date.trim_end().strip_suffix::<&str>(prefix)?, format!("{clock} {suffix}")));
@@ -111,6 +120,7 @@ impl Cell {
             has_decimal_form,
             has_interval_form,
             is_iso_form,
+            is_timestamp,
         })
     }
 
@@ -179,6 +189,10 @@ fn check_decimal_hours(cells: &[Cell]) -> CellResult<()> {
     }
 }
 
+fn count_day_seconds(date_time: DateTime) -> i32 {
+    i32::from(date_time.hour()) * 3600 + i32::from(date_time.minute()) * 60
+}
+
 /// Fails unless `zone` or the rows show that what follows the hyphen in `08:00-09:00` is an offset.
 fn check_intervals(cells: &[Cell], date_times: &[DateTime], zone: Option<&TimeZone>) -> CellResult<()> {
     let find_row = |(index, (cell, &date_time)): (usize, (&Cell, &DateTime))| {
@@ -204,20 +218,26 @@ fn check_intervals(cells: &[Cell], date_times: &[DateTime], zone: Option<&TimeZo
         rows.windows(2).any(|pair| (pair[0].1.date(), pair[0].2) == (pair[1].1.date(), pair[1].2));
     // An interval that passes midnight needs a zone.
     let has_end_before_start = zone.is_none()
-        && rows.iter().any(|&(_, date_time, offset)| {
-            (1..=i32::from(date_time.hour()) * 3600 + i32::from(date_time.minute()) * 60).contains(&-offset)
-        });
+        && rows.iter().any(|&(_, date_time, offset)| (1..=count_day_seconds(date_time)).contains(&-offset));
     // West of Greenwich, every zone is a multiple of 30 minutes.
     let has_iso_offsets = rows.iter().all(|&(index, _, offset)| cells[index].is_iso_form && offset % 1800 == 0);
     // The ends of a day's intervals differ, as a zone's offsets do on only 2 days of a year.
     let has_change_within_day =
         rows.windows(2).any(|pair| pair[0].1.date() == pair[1].1.date() && pair[0].2 != pair[1].2);
-    let has_usual_offsets = has_iso_offsets && !has_change_within_day;
+    // With one row a day, any other form can be an interval. Exports of a date in an American zone have it at midnight.
+    let is_date = |date_time: DateTime, offset| {
+        zone.is_none() && date_time.time() == jiff::civil::Time::midnight() && offset <= AMERICAN_OFFSET_MAX_S
+    };
+    let has_one_reading = rows.iter().all(|&(index, date_time, offset)| {
+        let is_too_long = (0..HALF_DAY_S).contains(&(count_day_seconds(date_time) + offset));
+        cells[index].is_timestamp || is_date(date_time, offset) || is_too_long
+    });
+    let has_usual_offsets = has_iso_offsets && has_one_reading && !has_change_within_day;
     if is_of_zone || is_one_zone && (has_repeated_offset || has_end_before_start || has_usual_offsets) {
         return Ok(());
     }
-    let text = "the time can be an interval, or have an offset; give only the start of an interval, or write the offset as in \
-                08:00 UTC-09:00";
+    let text = "the time can be an interval, or have an offset; give only the start of an interval, or else the offset's \
+                --time-zone, or write the offset as in 08:00 UTC-09:00";
     Err((first_index, anyhow!(text)))
 }
 

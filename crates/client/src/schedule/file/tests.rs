@@ -169,22 +169,37 @@ fn an_interval_is_not_read_as_an_offset() {
         &["08:00-09"],
         &["08:00-09", "09:00-10", "10:00-11"],
         &["08:00-0815", "08:15-0830"],
+        &["08:00:00-09:00"],
+        &["08:00:00-09"],
+        &["08:00-0900"],
+        &["00:00:00-05:00"],
+        &["22:00:00-06:00"],
     ] {
         let text = parse_day(times);
         assert!(text.starts_with("line 2:") && text.contains("interval"), "{times:?}: {text}");
     }
     assert_eq!(parse_day(&["03:00-05:00", "04:00-05:00"]), "2027-01-18T08:00:00Z; 2027-01-18T09:00:00Z");
-    for time in ["04:00 UTC-05:00", "04:00:00-05:00", "04:00:00-05", "04:00-0500"] {
-        assert_eq!(parse_day(&[time]), "2027-01-18T09:00:00Z", "{time}");
+    for time in ["09:00 UTC-05:00", "09:00:00-05:00", "09:00:00-05", "09:00-0500"] {
+        assert_eq!(parse_day(&[time]), "2027-01-18T14:00:00Z", "{time}");
     }
     assert!(parse_times(&["2027-01-18T08:00-09:00", "2027-01-18T09:00-10:00"], None).contains("interval"));
-    for times in [&["2027-01-18T08:00-08:15"][..], &["2027-01-18T08:00-08:30", "2027-01-18T08:30-09:00"]] {
+    for times in [
+        &["2027-01-18T08:00-08:15"][..],
+        &["2027-01-18T08:00-08:30", "2027-01-18T08:30-09:00"],
+        &["2027-01-18T08:00-09:00", "2027-01-19T08:00-09:00"],
+        &["2027-01-18 08:00:00-09:00", "2027-01-19 08:00:00-09:00"],
+    ] {
         assert!(parse_times(times, None).contains("interval"), "{times:?}");
     }
-    assert_eq!(parse_times(&["2027-01-18T04:00-05:00"], None), "2027-01-18T09:00:00Z");
-    for (zone, time, is_valid) in
-        [(None, "14:00", true), (None, "04:00", false), (Some("America/New_York"), "04:00", true)]
-    {
+    assert_eq!(parse_times(&["2027-01-18T04:00:00-05:00"], None), "2027-01-18T09:00:00Z");
+    for (zone, time, is_valid) in [
+        (None, "14:00", true),
+        (None, "04:00", false),
+        (Some("America/New_York"), "04:00", true),
+        (None, "04:00:00", false),
+        (Some("America/New_York"), "04:00:00", true),
+        (None, "00:00:00", true),
+    ] {
         let options = FileOptions { time_zone: zone.map(|it| parse_time_zone(it).unwrap()), ..FileOptions::default() };
         let text = format!("{HEADER}\n2027-01-18 {time}-05:00;0;0;0");
         assert_eq!(
