@@ -2,36 +2,58 @@
 
 ## The problem
 
-Epochs are named by periods, and the highest certificate wins. If three replicas lose their disks and start at an earlier time, the fourth holds a certificate that
-outranks all they will ever sign. It [undid a later trip](bugs/core-1-abandoned-timeline.md) at the next power loss.
+Epochs are named by periods, and the highest certificate won. If three replicas lose their disks and start at an earlier time, the fourth holds a certificate that
+outranks all they will sign for a long time. It [undid a later trip](bugs/core-1-abandoned-timeline.md) at the next power loss.
 
-## Options
+## Two rules that compared times
+
+| Rule | Result |
+|---|---|
+| Three replicas wait 48 or 144 periods before a certificate of the future moves their timeline, and meanwhile start an epoch without it | It [still won](bugs/reboots-1-long-outage.md) once the clocks had passed it during the outage |
+| They also ignore it if their saved periods had not reached it | It [still won](bugs/reboots-1-two-replicas.md) beside only two of them, and if they had come within 2 s of it. Three old disks prevailed over one current disk |
+
+Both asked when a certificate was made. What matters is whether it continues the state that it would replace. Both rules are deleted.
+
+## Options without clocks
 
 | Option | Result |
 |---|---|
-| The three move past any offered certificate | One replica, or a liar with an old certificate, undoes their confirmed commands |
-| Each replica remembers the `RESET`s that it has signed, and ranks by them | A lone signer would let a liar drag the timeline |
-| The fourth gives up its epoch beside all three, and the three wait before an offer moves them | Chosen |
+| A counter of epochs, as in a ballot number | Rejected on paper. Three empty disks restart the counter, so the abandoned one is higher again |
+| Each replica remembers the `RESET`s that it has signed | Rejected on paper. A lone signer would let a liar drag the timeline, and empty disks remember nothing |
+| Ignore any certificate of an epoch that one replica alone holds | Rejected on paper. A power loss just after a `RESET` would then need all four replicas |
+| Each certificate names the epoch that it continues | Not built. It changes signed and stored formats, and an abandoned `RESET` continues the same epoch as a valid one |
+| The holder yields to two peers if the histories provably differ | Rejected on paper. A liar can repeat a lagging replica's certificate with an unconfirmed command, and the holder is then the only one present with the confirmed ones |
+| Compare the versions of the commands | Chosen |
 
-## After a long outage
+A state already has a hash chain over its commands, and can list the last 9 versions, for [compare-and-swap](compare-and-swap-commands.md). So no format changes.
+A replica gives up its certificate for one of a later epoch only if that lists its own last version, or if a second peer is a witness. `crates/protocol/README.md` has the rule.
+The timeline again moves past every offered certificate, so the next epoch outranks the abandoned one, and its holder joins as after any restart.
 
-The wait and the filter applied only to a certificate of the future. So it [still won](bugs/reboots-1-long-outage.md) beside all three once the clocks had passed its period.
+The first draft accepted any second peer with a later epoch as a witness. The offer must also continue that peer's state: otherwise a replica that is one epoch
+behind makes the abandoned state credible. TLC finds that loss in 4,332 states. A replica must also refuse to *follow* two peers to such a state, because one with an empty disk proposes it too.
 
-| Option | Result |
+Ranking offers by period, which came with the first rule, was a further hole by the code: a liar could offer an abandoned history with a lower epoch and a later period. They are ranked by id again.
+
+## Evidence
+
+| Check | Result |
 |---|---|
-| Ignore any certificate that the three others lack | Rejected on paper: the latest certificate of a single correct replica would lose after an ordinary power loss |
-| Ignore it if the three hold earlier epochs | Rejected on paper: their certificates look the same if the power fails just after a `RESET` that one replica has saved |
-| Each certificate names the epoch that it continues | Not built: it changes signed and stored formats, and an abandoned `RESET` continues the same epoch as a valid one |
-| Ignore it if the three hold earlier epochs, and its period is beyond the replica's saved one by more than saving can lag | Chosen |
+| `Lineage.tla`, with one replica that offers any past or abandoned certificate | No confirmed command is lost. TLC finds each of 3 seeded bugs |
+| `no_reboot_loses_a_confirmed_command_beside_one_faulty_replica`: real state machines and timelines in virtual time, with wrong clocks, late starts, and one replica with an old, empty or abandoned disk that may withhold its signatures | CAMPAIGN |
+| The four variants of the independent tests' scripts, on real nodes | All keep the command or the trip |
 
-The saved period tells whether the certificate was of the future when the replica stopped, which no outage changes. A correct signer of a valid `RESET` has saved a period near it, and so still takes the offer.
-The rule only removes a candidate, and leaves the rules for signing as they are. It costs this: if three replicas start from old disks of an earlier epoch, they now prevail over the fourth, as they already did when they started without it.
+`Timeline.tla` does not have the rules for [steady peers](bugs/core-4-liar-claims-later-time.md), [the saved period](bugs/core-5-last-to-lose-power.md) and
+[an isolated replica](bugs/core-6-lagging-timeline.md). The swarm's states have no commands, so it checks only that the new rule stalls no loop without them.
 
-## What remains
+## What no rule can do
 
-If the fourth has never run beside all three, and starts with only two of them, it cannot be told from the one replica that has a confirmed command. The loop then returns to its state. The same holds
-if the third starts over 48 periods late. By the code, it also wins if its period is after the others' certificates, but their saved periods
-had come within about 2 s of it, as when they ran without a quorum between two power losses. An operator's trip is still safe, because [the actuator node refuses that state](applied-trips.md), and each replica keeps a backup of what it gives up.
+Each of these has a mirror image that the present replicas cannot tell from it.
 
-`Timeline.tla` does not have these rules, nor those for [steady peers](bugs/core-4-liar-claims-later-time.md), [the saved period](bugs/core-5-last-to-lose-power.md) and
-[an isolated replica](bugs/core-6-lagging-timeline.md). Their evidence is the unit tests, real nodes, and 2,500 schedules of each timeline family of the simulator.
+| Present after the power loss | Mirror image | Result |
+|---|---|---|
+| The holder of the abandoned state, and two others | One current replica, one that lags, and a liar or an old disk | The loop waits for the fourth, with the alarm `state_conflict`. So does the mirror image, if it lacks an epoch and over 8 commands |
+| The same, but no command has followed the fork | The same, or a power loss just after a `RESET` | The later epoch wins. It has every confirmed command, but can lack a controller's own trip. Beside all three others it loses |
+| Two replicas with the abandoned state | Two current replicas, one that lags, and a liar | The abandoned state wins, as three old disks do. Waiting would let one liar stop a site whose other replica has missed an epoch |
+| Three old disks, and a current one that is an epoch and over 8 commands ahead | Three current replicas, and a liar with an abandoned state | The three win. Within 8 commands the current disk does |
+
+An operator's trip is safe in all of them while the actuator node has its process or its disk, because [it refuses such a state](applied-trips.md). Each replica keeps a backup of what it gives up.

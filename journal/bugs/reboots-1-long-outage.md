@@ -4,9 +4,9 @@ An independent test of 246f5572 found it, and cd37a280 has it too. One replica k
 
 **Cause.** The fix of [core-1](core-1-abandoned-timeline.md) compared the certificate's period with the current time, which an outage advances.
 
-**Fix.** A replica also compares it with its saved period, and ignores the offer if that had not reached it and the three other replicas hold earlier epochs. [The design note](../abandoned-timelines.md) has the options and what remains.
+**Fix.** A replica also compares it with its saved period, and ignores the offer if that had not reached it and the three other replicas hold earlier epochs. [A later rule](reboots-1-two-replicas.md) has replaced that.
 
-**Test.** `three_replicas_ignore_an_epoch_that_was_ahead_of_their_saved_periods`, and `the_latest_certificate_of_a_single_replica_wins_unless_three_disks_contradict_it` for the offers that must still win.
+**Test.** `beside_an_abandoned_state_two_replicas_wait_and_three_keep_their_commands`.
 On real nodes, both variants of the script that found it kept the command, and both lost it without the fix.
 
 **Cost.** No format changes. Three old disks of an earlier epoch prevail over one current disk.

@@ -8,6 +8,7 @@ use quorumloop_node::{CheckpointFile, read_system_clock};
 use quorumloop_wire::{
     BatchBuilder, Certificate, Checkpoint, CheckpointId, DatagramBuffer, Digest, Kind, Period, SignedBatch,
 };
+use rustix::process::Signal;
 use std::fs;
 
 const YEAR_2099: i64 = 4_070_908_800_000_000_000;
@@ -165,4 +166,30 @@ fn a_shard_whose_saved_periods_are_in_the_year_2099_resumes() {
     site.start_nodes();
     let status = site.wait_for_recovery();
     assert!(status["sites"][0]["timeline_shift_s"].as_f64() > Some(1e9), "{status}");
+}
+
+#[test]
+fn a_state_of_an_abandoned_timeline_replaces_no_command_and_each_remedy_of_its_alarm_works() {
+    const ALARM: &str = "only replica3 has a state of a later epoch";
+    let mut site = Site::new(1);
+    site.start_nodes();
+    site.dispatch_power("--sequence 7", 0);
+    for (lead_periods, has_fourth_replica) in [(HOUR_PERIODS, true), (2 * HOUR_PERIODS, false)] {
+        site.stop_replicas(Signal::TERM);
+        let files = site.read_checkpoint_files();
+        site.write_future_checkpoints(lead_periods);
+        files[..3].iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        ["replica0", "replica1", "replica3"].into_iter().for_each(|name| site.start_node(name));
+        site.wait_for_status(ALARM);
+        if has_fourth_replica {
+            site.start_node("replica2");
+        } else {
+            site.stop_node("replica3", Signal::TERM);
+            fs::remove_file(&files[3].0).unwrap();
+            site.start_node("replica3");
+        }
+        wait_until("replica3 is voting", || site.fetch_node_status("replica3")["state"] == "voting");
+        wait_until("the alarm has ended", || !site.fetch_status_text().contains(ALARM));
+        wait_until("the command is in force", || site.fetch_commands()[0]["sequence"] == 7);
+    }
 }

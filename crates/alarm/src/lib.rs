@@ -63,6 +63,7 @@ define_alarm_kinds! {
     ControllerFault = "controller_fault", Loops, "critical", "controller fault";
     ControllerWarning = "controller_warning", Loops, "warning", "controller warning";
     DeviceFailed = "device_failed", Loops, "critical", "device failed";
+    StateConflict = "state_conflict", Loops, "critical", "stored states conflict";
 }
 
 pub struct AlarmDefinition {

@@ -1,15 +1,17 @@
 //! What a replica node's ordinary threads require of, and know about, each loop's first start in this process.
 
 use crate::Shard;
-use quorumloop_wire::{Checkpoint, LoopId, Period};
+use quorumloop_wire::{Checkpoint, LoopId, Period, ReplicaSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 
 #[derive(Default)]
 struct StartCondition {
     needs_stored_state: AtomicBool,
     /// The last state that the replica would have proposed was the initial one, against `needs_stored_state`.
     is_blocked: AtomicBool,
+    /// The bits of [`StartConditions::get_conflicting_peers`].
+    conflicting_peers: AtomicU8,
     has_started: AtomicBool,
     /// That of the checkpoint from which the replica last joined.
     start_period: AtomicI64,
@@ -69,6 +71,15 @@ impl StartConditions {
     /// True if the loop has not started, and the replica has withheld its last proposal.
     pub fn is_blocked(&self, loop_id: LoopId) -> bool {
         !self.has_started(loop_id) && self.get_condition(loop_id).is_blocked.load(Relaxed)
+    }
+
+    /// Returns the peers whose states the replica refused at its last stall alarm, because they may lack its commands.
+    pub fn get_conflicting_peers(&self, loop_id: LoopId) -> ReplicaSet {
+        ReplicaSet::from_bits(self.get_condition(loop_id).conflicting_peers.load(Relaxed))
+    }
+
+    pub(crate) fn set_conflicting_peers(&self, loop_id: LoopId, peers: ReplicaSet) {
+        self.get_condition(loop_id).conflicting_peers.store(peers.to_bits(), Relaxed);
     }
 
     /// True once the disk has a certificate that the loop has signed under the present layout and members since this process started.

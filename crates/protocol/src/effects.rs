@@ -1,6 +1,6 @@
 //! What a replica reports to its caller.
 
-use crate::{LoopSet, StepFailure};
+use crate::{Lineage, LoopSet, StepFailure};
 use quorumloop_wire::{
     Checkpoint, CheckpointId, Epoch, Input, LoopId, Message, MessageGroup, Period, REPLICA_COUNT, ReplicaSet, Time,
     Value,
@@ -27,6 +27,12 @@ pub trait Effects: MessageSink {
     fn may_start_epoch(&self, _base: &Checkpoint) -> bool {
         true
     }
+    /// Returns the versions of the commands in `state`. It is empty for a loop that takes none.
+    fn read_lineage(&self, _state: &[u8]) -> Lineage {
+        Lineage::new()
+    }
+    /// Precedes each [`Event::Stalled`], with the peers whose certificates this replica refuses as the start of an epoch.
+    fn report_conflicting_peers(&mut self, _loop_id: LoopId, _peers: ReplicaSet) {}
 }
 
 /// A decided slot that has been applied to the state.

@@ -3,6 +3,7 @@
 //! Signatures outlive the fault of their signer, so replicas that are faulty one after the other could assemble a false
 //! certificate. A certificate therefore counts only while 2 replicas stand behind it. See `journal/expiring-evidence.md`.
 
+use crate::lineage::Offer;
 use crate::{OFFER_PERIODS, RESET_STATE_COUNT_MAX};
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
@@ -15,7 +16,7 @@ use std::ops::RangeInclusive;
 pub struct Vouchers {
     period_ns: Time,
     /// Per peer: the last valid certificate that it sent, and the monotonic time of that.
-    offers: [Option<(Checkpoint, Time)>; REPLICA_COUNT],
+    offers: [Option<(Offer, Time)>; REPLICA_COUNT],
     /// The last checkpoints that this replica computed or adopted, the newest last.
     own_checkpoints: ArrayVec<Checkpoint, REPORT_CHECKPOINT_COUNT_MAX>,
     /// The states and periods of the `RESET`s that this replica has signed and that may still take effect, and whether it
@@ -36,23 +37,23 @@ fn push_distinct<T: PartialEq, const CAPACITY: usize>(items: &mut ArrayVec<T, CA
 
 impl Vouchers {
     pub fn new(period_ns: Time) -> Self {
-        let (own_checkpoints, reset_states) = Default::default();
-        Self { period_ns, offers: [None; _], own_checkpoints, reset_states, reset_periods: 0..=0 }
+        let (offers, own_checkpoints, reset_states) = Default::default();
+        Self { period_ns, offers, own_checkpoints, reset_states, reset_periods: 0..=0 }
     }
 
-    pub fn store_offer(&mut self, peer: usize, checkpoint: Checkpoint, now: Time) {
-        self.offers[peer] = Some((checkpoint, now));
+    pub fn store_offer(&mut self, peer: usize, offer: Offer, now: Time) {
+        self.offers[peer] = Some((offer, now));
     }
 
     /// `peer` has named its newest certified checkpoint. That withdraws its offer of a later one, as after a repair.
     pub fn note_certified_id(&mut self, peer: usize, certified: CheckpointId) {
-        self.offers[peer].take_if(|(checkpoint, _)| checkpoint.id > certified);
+        self.offers[peer].take_if(|(offer, _)| offer.checkpoint.id > certified);
     }
 
     /// Returns the offer of `peer` if it is at most `age_max` periods old.
-    pub fn find_offer(&self, peer: usize, age_max: Period, now: Time) -> Option<Checkpoint> {
-        let (checkpoint, received_at) = self.offers[peer]?;
-        (now - received_at <= age_max * self.period_ns).then_some(checkpoint)
+    pub fn find_offer(&self, peer: usize, age_max: Period, now: Time) -> Option<&Offer> {
+        let (offer, received_at) = self.offers[peer].as_ref()?;
+        (now - received_at <= age_max * self.period_ns).then_some(offer)
     }
 
     pub fn store_own_checkpoint(&mut self, checkpoint: Checkpoint, certified: Checkpoint) {
@@ -99,8 +100,8 @@ impl Vouchers {
         let is_true = |&(digest, is_known)| checkpoint.state_digest == digest && (is_known || is_confirmed);
         let is_own_reset = self.has_signed_reset(checkpoint) && self.reset_states.iter().any(is_true);
         let is_own = is_own_reset || self.own_checkpoints.contains(checkpoint);
-        ReplicaSet::from_predicate(|i| {
-            if i == index { is_own } else { self.find_offer(i, OFFER_PERIODS, now) == Some(*checkpoint) }
-        })
+        let has_offered =
+            |peer| self.find_offer(peer, OFFER_PERIODS, now).is_some_and(|it| it.checkpoint == *checkpoint);
+        ReplicaSet::from_predicate(|i| if i == index { is_own } else { has_offered(i) })
     }
 }

@@ -148,7 +148,7 @@ fn derive_version(version: u64, id: u64) -> u64 {
 
 impl CommandState {
     /// Lists the base version of each receipt, and then the present version.
-    fn list_versions(&self) -> impl Iterator<Item = u64> {
+    pub fn list_versions(&self) -> impl Iterator<Item = u64> {
         let later_versions = self.receipts.iter().scan(self.first_version, |version, receipt| {
             *version = derive_version(*version, receipt.id);
             Some(*version)

@@ -26,6 +26,7 @@ mod scheduling;
 mod start_checks;
 mod startup_file;
 mod state_claims;
+mod state_conflicts;
 mod stored_state;
 mod supervisor;
 mod telemetry;

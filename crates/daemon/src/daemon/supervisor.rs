@@ -6,6 +6,7 @@ use super::clock_monitor::ClockMonitor;
 use super::device_health::DeviceHealth;
 use super::network_monitor::NetworkMonitor;
 use super::running_node::RunningNode;
+use super::state_conflicts::update_conflict_alarms;
 use crate::observer::Observer;
 use anyhow::Result;
 use quorumloop_alarm::AlarmKind;
@@ -130,6 +131,7 @@ pub fn supervise_node(
                 &peers.configuration,
                 &mut telemetry.observer.lock_observer(),
             );
+            update_conflict_alarms(host.get_node(), &peers.configuration, &mut telemetry.observer.lock_observer());
             let report = telemetry.observer.create_report();
             let raised = alarm_log.log_changes(&peers.configuration, peers.node_id, &report);
             let recurrence = alarm_log.log_recurrences(host.get_node().command_mailbox.read_condition_recurrences());

@@ -205,6 +205,11 @@ impl Observer {
         }
     }
 
+    /// True from the loop's stall alarm until its next decision.
+    pub(crate) fn is_stalled(&self, loop_id: LoopId) -> bool {
+        self.stalled_loops.contains(&loop_id)
+    }
+
     /// `started_at` is the monotonic time of this process's start.
     pub(crate) fn note_restart_loop(&mut self, started_at: Time) {
         self.deadlines.looping_start_time = Some(started_at);

@@ -6,8 +6,10 @@ use crate::{
     BlockWriter, Cluster, CommandMailbox, Decision, Node, Record, SampleQueues, Shard, StartConditions, hash_state,
 };
 use quorumloop_controller::COMMAND_SOURCE;
-use quorumloop_controller::commands::CommandState;
-use quorumloop_protocol::{CHECKPOINT_PERIODS, Effects, Event, Execution, LoopSet, MessageSink};
+use quorumloop_controller::commands::{CommandState, RECEIPT_COUNT_MAX};
+use quorumloop_protocol::{
+    CHECKPOINT_PERIODS, Effects, Event, Execution, LINEAGE_LENGTH_MAX, Lineage, LoopSet, MessageSink,
+};
 use quorumloop_wire::{
     Certificate, Checkpoint, LoopId, Message, MessageGroup, ReplicaSet, Sample, encode_floats, hash_frame,
     truncate_digest,
@@ -141,6 +143,15 @@ impl Effects for VisitEffects<'_> {
 
     fn may_start_epoch(&self, base: &Checkpoint) -> bool {
         self.start_conditions.check_base(base)
+    }
+
+    fn read_lineage(&self, state: &[u8]) -> Lineage {
+        const { assert!(RECEIPT_COUNT_MAX < LINEAGE_LENGTH_MAX) };
+        self.cluster.program.get_command_state(state).list_versions().collect()
+    }
+
+    fn report_conflicting_peers(&mut self, loop_id: LoopId, peers: ReplicaSet) {
+        self.start_conditions.set_conflicting_peers(loop_id, peers);
     }
 
     fn report_event(&mut self, loop_id: LoopId, event: Event) {

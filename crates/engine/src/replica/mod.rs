@@ -83,7 +83,7 @@ pub fn create_replica_workers<'a>(
                     opener.open_certificate(&node, loop_id, bytes, &mut stored_state, may_verify)
             {
                 let certificate = OpenedCertificate { checkpoint, state: &stored_state, signers, bytes };
-                if state.replica.store_certificate(None, certificate).is_ok() {
+                if state.replica.store_certificate(certificate).is_ok() {
                     node.command_mailbox.note_loaded_certificate(loop_id, bytes, checkpoint.period, &stored_state);
                 }
             }

@@ -5,13 +5,14 @@
 use super::Replica;
 use super::recomputation::report_carried_step;
 use crate::agreement::CarryContext;
+use crate::lineage::EpochEvidence;
 use crate::quorum::filter_repeated;
 use crate::reports::{Reports, StoredReport};
 use crate::stall::EpochChange;
 use crate::{
-    ALARM_PERIODS, DEADLOCK_PERIODS, EVIDENCE_PERIODS, Effects, Event, FRAME_PERIODS, IDLE_PERIODS, Priority,
-    QUORUM_DELAY_PERIODS, REPORT_DELAY_PERIODS, REPORT_INTERVAL_PERIODS, REPORT_LIFETIME_PERIODS, RESET_PERIODS,
-    RESUMED_STALL_PERIODS, ROTATION_PERIODS, RestartCause, STALL_PERIODS, STORED_FRAME_PERIODS, StepFailure,
+    ALARM_PERIODS, DEADLOCK_PERIODS, Effects, Event, FRAME_PERIODS, IDLE_PERIODS, Priority, QUORUM_DELAY_PERIODS,
+    REPORT_DELAY_PERIODS, REPORT_INTERVAL_PERIODS, REPORT_LIFETIME_PERIODS, RESET_PERIODS, RESUMED_STALL_PERIODS,
+    ROTATION_PERIODS, RestartCause, STALL_PERIODS, STORED_FRAME_PERIODS, StepFailure,
 };
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
@@ -102,7 +103,7 @@ impl Replica {
             self.send_report(index, history.as_ref(), proposal, effects);
         }
         if let Some(attempt) = attempt.filter(|&attempt| self.may_sign_reset(index, attempt)) {
-            let followed_state = self.find_followed_state(index, attempt);
+            let followed_state = self.find_followed_state(index, attempt, effects);
             if let Some(state_digest) = followed_state.or_else(|| self.confirm_proposal(index, attempt, proposal?)) {
                 self.sign_reset(index, state_digest, followed_state.is_some(), effects);
             }
@@ -156,6 +157,8 @@ impl Replica {
             self.recoveries[index].alarmed_at = self.get_running_time();
             let peers = self.get_reports(index).select_peers(|report| report.is_voting);
             let voters = if self.is_voting(index) { peers.add_replica(self.replica_index) } else { peers };
+            let conflicting_peers = self.get_epoch_evidence(index, ReplicaSet::EMPTY).select_conflicting_peers(effects);
+            effects.report_conflicting_peers(self.get_loop_id(index), conflicting_peers);
             effects.report_event(
                 self.get_loop_id(index),
                 Event::Stalled { last_period: self.log.heads[index].period, voters },
@@ -341,27 +344,14 @@ impl Replica {
         self.executor.find_eager_result(index, candidate).map(|(state, _)| state)
     }
 
-    /// Call with a period that no earlier process of this replica had reached on the timeline that its disk holds.
-    pub fn set_unreached_period(&mut self, period: Period) {
-        self.unreached_period = period;
+    /// The certificates of `senders` count.
+    fn get_epoch_evidence(&self, index: usize, senders: ReplicaSet) -> EpochEvidence<'_> {
+        let (checkpoints, reports) = (&self.recoveries[index].checkpoints, self.get_reports(index));
+        EpochEvidence { checkpoints, reports, peers: self.get_peers(), senders, now: self.clock.monotonic }
     }
 
-    /// True if `peer` offers a certificate of an epoch that the 3 other replicas have not entered, and of a period that this replica
-    /// had not reached when it stopped. Such a timeline was ahead, even if the clocks have passed it during the outage. No confirmed
-    /// command depends on the offer, because 2 of those 3 have saved it.
-    fn has_abandoned_offer(&self, index: usize, peer: usize) -> bool {
-        let checkpoints = &self.recoveries[index].checkpoints;
-        let Some(offer) = checkpoints.vouchers.find_offer(peer, EVIDENCE_PERIODS, self.clock.monotonic) else {
-            return false;
-        };
-        let is_unreached = (checkpoints.certified.period + 1..=offer.period).contains(&self.unreached_period);
-        if !is_unreached || checkpoints.vouchers.has_signed_reset(&offer) {
-            return false;
-        }
-        // A replica without a certificate may have lost that of the offered epoch.
-        let is_earlier_epoch = |id: CheckpointId| (1..offer.id.epoch).contains(&id.epoch);
-        let earlier_peers = self.get_reports(index).select_peers(|report| is_earlier_epoch(report.certified));
-        is_earlier_epoch(checkpoints.certified.id) && earlier_peers == self.get_peers().remove_replica(peer)
+    fn select_senders(&self, attempt: Attempt) -> ReplicaSet {
+        if attempt.exclusion >= Exclusion::Certificate { attempt.members } else { self.get_peers() }
     }
 
     /// Only a restarted or deadlocked replica takes a certificate on the word of one peer, because no second replica may hold it.
@@ -369,17 +359,14 @@ impl Replica {
         let checkpoints = &self.recoveries[index].checkpoints;
         let mut newest = checkpoints.certified;
         if attempt.restarted.contains(self.replica_index) || attempt.is_log_abandoned {
-            let senders = if attempt.exclusion >= Exclusion::Certificate { attempt.members } else { self.get_peers() };
-            let abandoned_peers = ReplicaSet::from_predicate(|peer| self.has_abandoned_offer(index, peer));
-            let offers = senders
-                .remove_replicas(abandoned_peers)
-                .iter()
-                .filter_map(|peer| checkpoints.vouchers.find_offer(peer, EVIDENCE_PERIODS, self.clock.monotonic));
-            // Within one history, the periods have the order of the ids. The timeline moves past an offer that it does not take for abandoned.
+            let evidence = self.get_epoch_evidence(index, self.select_senders(attempt));
+            let conflicting_peers = evidence.select_conflicting_peers(effects);
+            let senders = evidence.senders.remove_replicas(conflicting_peers);
+            let offers = senders.iter().filter_map(|peer| Some(evidence.find_newer_offer(peer)?.checkpoint));
+            // The timeline first moves past an offer of the future.
             let offers = offers.filter(|offer| offer.period <= self.period + 1);
-            let get_rank = |checkpoint: &Checkpoint| (checkpoint.period, checkpoint.id);
-            newest = offers.fold(newest, |newest, offer| std::cmp::max_by_key(offer, newest, get_rank));
-            let reporters = attempt.reporters.remove_replicas(abandoned_peers);
+            newest = offers.max_by_key(|offer| offer.id).unwrap_or(newest);
+            let reporters = attempt.reporters.remove_replicas(conflicting_peers);
             let is_offer_pending =
                 self.get_reports(index).get_reports(reporters).any(|report| report.certified > newest.id);
             if is_offer_pending && attempt.exclusion == Exclusion::Commit {
@@ -443,7 +430,7 @@ impl Replica {
     }
 
     /// Returns the state that 2 peers propose, if this replica loses no certified slot by it, and no vote that it can protect.
-    fn find_followed_state(&self, index: usize, attempt: Attempt) -> Option<Digest> {
+    fn find_followed_state(&self, index: usize, attempt: Attempt, effects: &impl Effects) -> Option<Digest> {
         let certified = self.recoveries[index].checkpoints.certified;
         let may_lose_votes =
             attempt.is_log_lost || attempt.is_deadlocked || attempt.restarted.contains(self.replica_index);
@@ -455,8 +442,13 @@ impl Replica {
         let is_carried = |report: &StoredReport, proposal: EpochProposal| {
             proposal.base == head && report.certified == head && proposal.state_digest != certified.state_digest
         };
+        let evidence = self.get_epoch_evidence(index, self.select_senders(attempt));
+        // A peer without this replica's commands can propose an abandoned state beside its holder.
+        let is_credible = |proposal: &EpochProposal| {
+            proposal.state_digest == certified.state_digest || evidence.is_credible_epoch(proposal.base.epoch, effects)
+        };
         let find_digest = |report: &StoredReport| {
-            let proposal = report.proposal?;
+            let proposal = report.proposal.filter(is_credible)?;
             let keeps_certificate = proposal.base >= certified.id || proposal.state_digest == certified.state_digest;
             (may_lose_votes && keeps_certificate || may_follow_carried && is_carried(report, proposal))
                 .then_some(proposal.state_digest)

@@ -2,6 +2,7 @@
 
 use super::{Progress, Replica};
 use crate::fence::Fence;
+use crate::lineage::Offer;
 use crate::transfer::Transfers;
 use crate::{Clock, Effects, Event, LoopSet, OpenedCertificate, Rejection, RestartCause, SlotSet};
 use quorumloop_wire::{
@@ -53,26 +54,41 @@ impl Replica {
         Ok(())
     }
 
-    /// Stores a certificate from this replica's disk if there is no `sender`. One from a peer is adopted only if a second
-    /// replica vouches for it.
-    pub fn store_certificate(
+    /// Stores a certificate from this replica's disk.
+    pub fn store_certificate(&mut self, certificate: OpenedCertificate) -> Result<(), Rejection> {
+        let index = self.accept_certificate(&certificate)?;
+        self.recoveries[index].checkpoints.adopt_certificate(certificate, true);
+        self.note_checkpoint_change(index);
+        Ok(())
+    }
+
+    /// Stores a certificate from the peer `sender`. It is adopted only if a second replica vouches for it.
+    pub fn store_offered_certificate(
         &mut self,
-        sender: Option<usize>,
+        sender: usize,
         certificate: OpenedCertificate,
+        effects: &impl Effects,
     ) -> Result<(), Rejection> {
-        let index = self.find_index(certificate.checkpoint.loop_id)?;
-        self.recoveries[index].checkpoints.check_certificate(&certificate)?;
-        self.offered_period = self.offered_period.max(certificate.checkpoint.period);
-        if sender.is_none_or(|sender| self.store_offer(sender, index, certificate.checkpoint).len() >= WEAK_QUORUM_SIZE)
-        {
-            self.recoveries[index].checkpoints.adopt_certificate(certificate, sender.is_none());
+        let index = self.accept_certificate(&certificate)?;
+        let offer = Offer { checkpoint: certificate.checkpoint, lineage: effects.read_lineage(certificate.state) };
+        if self.store_offer(sender, index, offer).len() >= WEAK_QUORUM_SIZE {
+            self.recoveries[index].checkpoints.adopt_certificate(certificate, false);
             self.note_checkpoint_change(index);
         }
         Ok(())
     }
 
-    /// Returns the replicas that vouch for `checkpoint`.
-    fn store_offer(&mut self, sender: usize, index: usize, checkpoint: Checkpoint) -> ReplicaSet {
+    /// Notes that the period of `certificate` has been used, and returns its loop's index.
+    fn accept_certificate(&mut self, certificate: &OpenedCertificate) -> Result<usize, Rejection> {
+        let index = self.find_index(certificate.checkpoint.loop_id)?;
+        self.recoveries[index].checkpoints.check_certificate(certificate)?;
+        self.offered_period = self.offered_period.max(certificate.checkpoint.period);
+        Ok(index)
+    }
+
+    /// Returns the replicas that vouch for `offer`.
+    fn store_offer(&mut self, sender: usize, index: usize, offer: Offer) -> ReplicaSet {
+        let checkpoint = offer.checkpoint;
         // No second peer may have the certificate, so one offer answers the request.
         if self.fetch_window.admitted_loops.contains(index) && self.awaits_reported_certificate(index) {
             self.fetch_window.release_loops(LoopSet::from_iter([index]));
@@ -80,7 +96,7 @@ impl Replica {
         }
         let (recovery, now) = (&mut self.recoveries[index], self.clock.monotonic);
         let (vouchers, reports) = (&mut recovery.checkpoints.vouchers, &mut recovery.epoch_change.reports);
-        vouchers.store_offer(sender, checkpoint, now);
+        vouchers.store_offer(sender, offer, now);
         vouchers.forget_resets(self.log.heads[index].period);
         reports.expire_reports(self.settings.timing, now);
         let is_confirmed = !reports.find_state_vouchers(checkpoint.state_digest).remove_replica(sender).is_empty();
@@ -131,7 +147,7 @@ impl Replica {
         !self.transfers[peer].complete_loops.is_empty()
     }
 
-    /// Returns a certificate with its loop's index. The caller verifies it and passes it to [`Self::store_certificate`].
+    /// Returns a certificate with its loop's index. The caller verifies it and passes it to [`Self::store_offered_certificate`].
     pub fn take_unverified_certificate(&mut self, peer: usize) -> Option<(usize, &[u8])> {
         self.transfers[peer].take_certificate()
     }

@@ -56,7 +56,6 @@ impl FenceGuard {
             });
         }
         if !self.guarded_loops.is_empty() {
-            replica.set_unreached_period(timeline.get_unreached_period());
             self.renew_fences(timeline, clock, has_moved, replica);
         }
         has_moved

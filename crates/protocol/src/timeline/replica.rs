@@ -3,8 +3,8 @@
 use super::bounds::Answer;
 use super::{SavedTimeline, Timeline, UsedPeriods};
 use crate::{
-    BOOT_DURATION_MAX, CHECKPOINT_AGE_MAX, CHECKPOINT_PERIODS, CLOCK_REQUEST_PERIODS, CONTRADICTED_OFFER_WAIT_PERIODS,
-    Clock, ISOLATION_REQUEST_COUNT, LATE_OUTAGE_DURATION_MAX, OFFER_WAIT_PERIODS, START_TIME_MAX,
+    BOOT_DURATION_MAX, CHECKPOINT_AGE_MAX, CHECKPOINT_PERIODS, CLOCK_REQUEST_PERIODS, Clock, ISOLATION_REQUEST_COUNT,
+    LATE_OUTAGE_DURATION_MAX, START_TIME_MAX,
 };
 use quorumloop_wire::{Period, ReplicaSet, Time};
 
@@ -34,14 +34,6 @@ impl Timeline {
             }
         }
         self.replica.saved_unused_time = self.replica.unused_time.min(self.get_unused_time(saved.period));
-    }
-
-    /// Returns a period that no earlier process had reached according to the disk, or [`Period::MAX`] if that holds no period.
-    pub(super) fn get_unreached_period(&self) -> Period {
-        match self.replica.saved_period {
-            0 => Period::MAX,
-            _ => self.timing.get_period(self.replica.saved_unused_time) + 1,
-        }
     }
 
     /// Returns the offset with the fewest whole periods added that has reached `time` at the monotonic time `now`.
@@ -156,19 +148,6 @@ impl Timeline {
         ReplicaSet::from_predicate(|peer| !self.is_tentative && self.bounds.find_answer(peer).is_some_and(is_steady))
     }
 
-    /// Returns true while a certificate of `offered_period` must not yet move a new timeline from `offset`. It may be of an abandoned
-    /// timeline. Three replicas that have stored another then start an epoch without it, and one of them has every confirmed command.
-    fn check_offer_wait(&mut self, offered_period: Period, offset: Time, now: Time) -> bool {
-        if self.replica.saved_period == 0 || offered_period <= self.timing.get_period(now + offset) + 1 {
-            self.replica.offered_since = None;
-            return false;
-        }
-        let stored_count = self.bounds.select_supporters(offset).filter(|answer| answer.has_stored_timeline).count();
-        let is_contradicted = stored_count >= self.bounds.get_weak_quorum();
-        let period_count = if is_contradicted { CONTRADICTED_OFFER_WAIT_PERIODS } else { OFFER_WAIT_PERIODS };
-        now - *self.replica.offered_since.get_or_insert(now) < self.timing.get_tick(period_count)
-    }
-
     pub(super) fn update_replica(&mut self, wall: Clock, used: UsedPeriods) {
         let (timing, now) = (self.timing, wall.monotonic);
         self.start.has_stored_timeline |= !self.is_tentative && used.logged > 0;
@@ -188,9 +167,7 @@ impl Timeline {
             self.replica.saved_period = self.replica.saved_period.min(timing.get_period(now + target));
         }
         let logged_period = used.logged.max(self.replica.saved_period);
-        let offered_period = used.offered.filter(|_| is_new_timeline).unwrap_or(0);
-        let is_offer_waiting = self.check_offer_wait(offered_period, target, now);
-        let used_period = if is_offer_waiting { logged_period } else { logged_period.max(offered_period) };
+        let used_period = logged_period.max(used.offered.filter(|_| is_new_timeline).unwrap_or(0));
         // A resumed replica may have missed a backward move, but wall clocks alone are no evidence of one.
         let shows_move =
             |answer: &Answer| !answer.is_from_wall_clock() && answer.lowest <= target + timing.delay_bound_ns;

@@ -28,8 +28,6 @@ pub struct ReplicaState {
     pub saved_period: Period,
     /// The sum of the confirmed time's backward moves that drift cannot explain, and the monotonic time of the last.
     pub regression: (Time, Time),
-    /// The monotonic time since which a certificate has been offered that is ahead of a new timeline.
-    pub offered_since: Option<Time>,
     /// The earlier process may have used the times below this.
     pub unused_time: Time,
     /// The same according to the saved period. It is lower if the process has resumed its offset after a long stop.

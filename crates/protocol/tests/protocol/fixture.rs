@@ -150,7 +150,7 @@ impl Node {
         let mut replica = Replica::new(&create_settings(), loop_ids.clone(), index, 0, |_, state| state.fill(0), clock);
         for loop_id in loop_ids.clone() {
             let certificate = encode_certificate(&Checkpoint { loop_id, ..create_checkpoint(0) }, &[0; 8]);
-            replica.store_certificate(None, OpenedCertificate::parse(&certificate).unwrap()).unwrap();
+            replica.store_certificate(OpenedCertificate::parse(&certificate).unwrap()).unwrap();
         }
         let (recorder, writer) = Default::default();
         let mut node =
@@ -217,7 +217,9 @@ impl Node {
 
     pub fn receive_certificate(&mut self, senders: &[usize], bytes: &[u8]) {
         for &sender in senders {
-            self.replica.store_certificate(Some(sender), OpenedCertificate::parse(bytes).unwrap()).unwrap();
+            self.replica
+                .store_offered_certificate(sender, OpenedCertificate::parse(bytes).unwrap(), &self.recorder)
+                .unwrap();
         }
     }
 

@@ -95,7 +95,7 @@ fn a_liar_cannot_make_a_restarted_replica_give_up_a_certified_command() {
     let (false_checkpoint, state) = (create_checkpoint(3), 1002_i64.to_le_bytes());
     let certificate =
         encode_certificate(&Checkpoint { state_digest: Digest::compute(&[&state]), ..false_checkpoint }, &state);
-    nodes[2].replica.store_certificate(None, OpenedCertificate::parse(&certificate).unwrap()).unwrap();
+    nodes[2].replica.store_certificate(OpenedCertificate::parse(&certificate).unwrap()).unwrap();
 
     let (mut status, mut checkpoints, value) = (Vec::new(), Vec::new(), create_value(EPOCH + 3, b"true"));
     History { observation: value, commit: Some((EPOCH + 4, value)), ..History::default() }.encode(&mut status);

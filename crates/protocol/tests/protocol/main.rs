@@ -1,6 +1,5 @@
 //! Scripted tests of single rules. `crates/verification` checks the same code under random faults.
 
-mod abandoned_offers;
 mod actuator;
 mod agreement;
 mod applied_trips;
@@ -26,6 +25,8 @@ mod observed_votes;
 mod overload;
 mod ranges;
 mod readings;
+mod reboot_shard;
+mod reboots;
 mod references;
 mod rejoin;
 mod shard;

@@ -47,7 +47,7 @@ fn a_certificate_for_another_loop_or_state_is_rejected() {
     let (mut node, checkpoint) = (Node::start_at(0, EPOCH + 20, 0), create_checkpoint(16));
     let other_loop = encode_certificate(&Checkpoint { loop_id: 1, ..checkpoint }, &16_i64.to_le_bytes());
     let other_loop = OpenedCertificate::parse(&other_loop).unwrap();
-    assert_eq!(node.replica.store_certificate(Some(1), other_loop), Err(Rejection::OutOfRange));
+    assert_eq!(node.replica.store_offered_certificate(1, other_loop, &node.recorder), Err(Rejection::OutOfRange));
     assert!(OpenedCertificate::parse(&encode_certificate(&checkpoint, &17_i64.to_le_bytes())).is_err());
 }
 

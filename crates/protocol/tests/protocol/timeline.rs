@@ -901,16 +901,6 @@ fn a_replica_that_is_behind_follows_two_peers_that_cannot_go_back() {
 }
 
 #[test]
-fn three_replicas_with_a_stored_timeline_get_time_for_an_epoch_before_an_offer_moves_them() {
-    let mut shard = restart_after_outage(0..3, 5 * SECOND, |shard| shard.timelines[3] = None);
-    shard.used_periods.fill(UsedPeriods { logged: 0, offered: Some(TIMING.get_period(START + HOUR)) });
-    shard.run_periods(130);
-    assert_eq!(shard.get_common_error(), 0);
-    shard.run_periods(60);
-    assert!(shard.get_errors()[..3].iter().all(|error| *error > Some(HOUR - 5 * SECOND)));
-}
-
-#[test]
 fn a_replica_gives_up_a_later_epoch_only_while_all_peers_keep_running_an_earlier_one() {
     for (signers, interval, expected) in [(1..4, 32, true), (1..3, 32, false), (1..4, 1, false)] {
         let mut node = Node::start_voting(0);

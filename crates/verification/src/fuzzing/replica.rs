@@ -253,7 +253,7 @@ impl ReplicaFuzzer {
         Certificate::encode(&checkpoint, [&PROOF; REPLICA_COUNT], &STATE, &mut self.buffer);
         let Ok(certificate) = OpenedCertificate::parse(&self.buffer) else { return };
         for sender in [1, 2] {
-            _ = self.replica.store_certificate(Some(sender), certificate);
+            _ = self.replica.store_offered_certificate(sender, certificate, &self.sink);
         }
     }
 

@@ -102,7 +102,7 @@ impl<'a> Process<'a> {
             if let Some(version) = select_version(versions.len()) {
                 let certificate = open_certificate(&versions[version]);
                 loaded_id = certificate.checkpoint.id;
-                replica.store_certificate(None, certificate).expect("a saved certificate is valid");
+                replica.store_certificate(certificate).expect("a saved certificate is valid");
             }
             outbox.state_events.push((schedule_index, StateEvent::Loaded(loaded_id)));
         }
@@ -205,7 +205,7 @@ impl<'a> Process<'a> {
                 }
             }
             Job::Verify { peer, certificate, .. } => {
-                _ = self.replica.store_certificate(Some(peer), open_certificate(&certificate))
+                _ = self.replica.store_offered_certificate(peer, open_certificate(&certificate), &self.outbox)
             }
         }
     }

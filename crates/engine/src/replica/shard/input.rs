@@ -38,7 +38,7 @@ impl ReplicaShard {
             _ = self.replica.store_signature(signature.signer, signature.checkpoint, proof);
         }
         for certificate in verifier.get_certificates() {
-            _ = self.replica.store_certificate(Some(verifier.certificate_sender), certificate);
+            _ = self.replica.store_offered_certificate(verifier.certificate_sender, certificate, effects);
         }
         steps.clear();
         verifier.clear();
