@@ -7,6 +7,8 @@ use quorumloop_wire::Time;
 
 /// A rate error below one part in this many is a correction of the oscillator, which the kernel limits to 500 ppm.
 const RATE_ERROR_DIVISOR: Time = 1024;
+/// The kernel slews by at most 10% and 500 ppm, which is less than one part in this many.
+const SLEW_DIVISOR_MIN: Time = 8;
 /// The error of the difference between two readings of the clock's lead.
 const LEAD_ERROR_MAX: Time = 4_000;
 
@@ -20,19 +22,25 @@ impl Timeline {
     /// `lead` is the monotonic clock minus a clock that no time service adjusts.
     pub fn store_clock_lead(&mut self, lead: Time, wall: Clock) {
         let (timing, now) = (self.timing, wall.monotonic);
-        // Only a device node's bounds decide about deadlines.
-        self.slew.check_at = now + if self.is_replica() { timing.period_ns / 2 } else { timing.delay_bound_ns / 2 };
         let (reference_at, reference_lead) = *self.slew.reference.get_or_insert((now, lead));
         let (duration, slew) = (now - reference_at, lead - reference_lead);
         let is_slewed = slew.abs() > duration / RATE_ERROR_DIVISOR + timing.delay_bound_ns / 8 + LEAD_ERROR_MAX;
         if is_slewed || duration >= timing.get_tick(CLOCK_REQUEST_PERIODS) {
-            self.slew.reference = Some((now, lead));
+            (self.slew.reference, self.slew.is_slewed) = (Some((now, lead)), is_slewed);
         }
+        // A device node's bounds decide about deadlines. A replica's lead matters only once a slew has begun.
+        let is_urgent = self.slew.is_slewed || !self.is_replica();
+        self.slew.check_at = now + if is_urgent { timing.delay_bound_ns / 2 } else { timing.period_ns / 2 };
         if !is_slewed {
             return;
         }
         self.bounds.schedule_all_requests(now);
-        if self.is_replica() {
+        // A larger gain is the time for which the host was suspended, which the timeline must count.
+        if self.is_replica() && (1..=duration / SLEW_DIVISOR_MIN).contains(&slew) {
+            // An actuator node counts no vote of a replica that is ahead. This restores the time that it knows, so the id stays.
+            self.offset -= slew;
+            self.bounds.widen_answers(slew);
+        } else if self.is_replica() {
             // The other nodes cannot measure this slew, so they must ask again.
             self.needs_announcement = true;
         } else {

@@ -57,6 +57,8 @@ pub struct StartState {
 #[derive(Clone, Default)]
 pub struct SlewState {
     pub check_at: Time,
+    /// The last measurement has shown a slew.
+    pub is_slewed: bool,
     /// The time and the clock's lead from which the slew counts.
     pub reference: Option<(Time, Time)>,
 }

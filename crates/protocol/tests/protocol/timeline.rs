@@ -444,6 +444,33 @@ fn an_actuator_keeps_the_replicas_time_while_any_clocks_are_slewed() {
 }
 
 #[test]
+fn the_votes_of_three_replicas_count_while_any_of_their_clocks_are_slewed_forward() {
+    for slewed_replicas in [0..1, 0..2, 0..3] {
+        for rate_ppm in [5_000, 10_000, 83_333, 100_000] {
+            let mut shard = Shard::start();
+            shard.timelines[3] = None;
+            shard.slews[slewed_replicas.clone()].fill((rate_ppm, 0));
+            for period in 0..400 {
+                shard.slews.iter_mut().filter(|_| period == 300).for_each(|slew| slew.0 = 0);
+                shard.run_periods(1);
+                let errors = shard.get_errors();
+                let is_timely = |replica| shard.counts_votes(replica) && errors[replica].unwrap().abs() <= HOP;
+                assert!((0..3).all(is_timely), "{slewed_replicas:?}, rate_ppm={rate_ppm}, period={period}: {errors:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_replica_counts_the_time_for_which_its_host_was_suspended() {
+    let mut shard = Shard::start();
+    shard.now += HOUR;
+    shard.slews[..SENSOR].iter_mut().for_each(|slew| slew.1 += HOUR);
+    shard.run_periods(2);
+    assert_eq!(shard.get_common_error(), 0);
+}
+
+#[test]
 fn an_actuator_whose_clock_is_slowed_counts_no_vote_once_it_may_lag() {
     let mut shard = Shard::start();
     (shard.slews[ACTUATOR].0, shard.delays[ACTUATOR]) = (-100_000, HOUR);
