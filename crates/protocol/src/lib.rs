@@ -11,6 +11,7 @@ mod checkpoints;
 mod constants;
 mod deferred;
 mod effects;
+mod epoch_evidence;
 mod executor;
 mod fence;
 mod fetch_window;

@@ -5,7 +5,7 @@
 use super::Replica;
 use super::recomputation::report_carried_step;
 use crate::agreement::CarryContext;
-use crate::lineage::EpochEvidence;
+use crate::epoch_evidence::EpochEvidence;
 use crate::quorum::filter_repeated;
 use crate::reports::{Reports, StoredReport};
 use crate::stall::EpochChange;

@@ -1,0 +1,68 @@
+//! Whether a replica may give up its certificate for one of a later epoch.
+//!
+//! Clocks give the epochs their numbers, so a higher one can be of an *abandoned* history: the other replicas have lost or never had it,
+//! and have gone on at an earlier time. See `journal/abandoned-timelines.md`, and `IsCredible` in `verification/model/Lineage.tla`.
+
+use crate::checkpoints::Checkpoints;
+use crate::lineage::Offer;
+use crate::reports::Reports;
+use crate::{EVIDENCE_PERIODS, Effects};
+use quorumloop_wire::{Epoch, ReplicaSet, Time, WEAK_QUORUM_SIZE};
+
+/// What a stalled replica knows about its peers' certificates in one loop.
+pub struct EpochEvidence<'a> {
+    pub checkpoints: &'a Checkpoints,
+    pub reports: &'a Reports,
+    pub peers: ReplicaSet,
+    /// The peers whose certificates the attempt does not leave out.
+    pub senders: ReplicaSet,
+    /// Monotonic.
+    pub now: Time,
+}
+
+impl EpochEvidence<'_> {
+    /// Returns the offer of `peer` if it is newer than this replica's certificate.
+    pub fn find_newer_offer(&self, peer: usize) -> Option<&Offer> {
+        let offer = self.checkpoints.vouchers.find_offer(peer, EVIDENCE_PERIODS, self.now)?;
+        (offer.checkpoint.id > self.checkpoints.certified.id).then_some(offer)
+    }
+
+    /// True if a state of `epoch` may replace this replica's certificate. One peer alone cannot make it lose a saved command so.
+    pub fn is_credible_epoch(&self, epoch: Epoch, effects: &impl Effects) -> bool {
+        if epoch <= self.checkpoints.certified.id.epoch || self.checkpoints.signers.is_empty() {
+            return true;
+        }
+        let holders = self.reports.select_peers(|report| report.certified.epoch == epoch);
+        let has_epoch = |peer| self.find_newer_offer(peer).is_some_and(|offer| offer.checkpoint.id.epoch == epoch);
+        holders.len() >= WEAK_QUORUM_SIZE
+            || self.peers.iter().any(|peer| has_epoch(peer) && self.has_credible_offer(peer, effects))
+    }
+
+    /// Returns the peers whose offers are of an epoch that is not credible.
+    pub fn select_conflicting_peers(&self, effects: &impl Effects) -> ReplicaSet {
+        ReplicaSet::from_predicate(|peer| {
+            self.find_newer_offer(peer).is_some_and(|offer| !self.is_credible_epoch(offer.checkpoint.id.epoch, effects))
+        })
+    }
+
+    fn has_credible_offer(&self, peer: usize, effects: &impl Effects) -> bool {
+        let Some(offer) = self.find_newer_offer(peer) else { return false };
+        if self.checkpoints.vouchers.has_signed_reset(&offer.checkpoint) {
+            return true;
+        }
+        let lineage = effects.read_lineage(self.checkpoints.get_certified_state());
+        let own = Offer { checkpoint: self.checkpoints.certified, lineage };
+        let other_peers = self.peers.remove_replica(peer);
+        // A second peer that is ahead of this replica has its confirmed commands, unless that peer is the faulty one.
+        let witnesses = other_peers.iter().filter_map(|other| self.find_newer_offer(other));
+        let mut continued_offers = witnesses.chain([&own]).filter(|earlier| offer.continues_offer(earlier)).peekable();
+        if continued_offers.peek().is_none() {
+            return false;
+        }
+        // Without a further command, either state has all confirmed ones. That of 3 replicas more likely has the controller's last trip.
+        let is_earlier_epoch = |epoch| (1..offer.checkpoint.id.epoch).contains(&epoch);
+        let earlier_peers = self.reports.select_peers(|report| is_earlier_epoch(report.certified.epoch));
+        let is_outvoted = other_peers.iter().all(|other| earlier_peers.contains(other) && self.senders.contains(other));
+        !is_outvoted || continued_offers.all(|earlier| earlier.lineage.last() != offer.lineage.last())
+    }
+}
