@@ -41,6 +41,8 @@ pub const VISIT_DATAGRAM_COUNT: usize = 32;
 /// Visits in a row that may only store input, while a backlog is read. Rules that ran on a part of it would act on periods
 /// that have passed. The limit keeps continuous input from blocking them.
 pub const DEFERRAL_COUNT_MAX: u32 = 64;
+/// The periods of a stall for which a replica's link saves up its lead. That covers the readings of the largest shard, and a flood gets no more.
+pub const BACKLOG_CREDIT_PERIODS_MAX: Period = 12;
 /// Reads that empty a full socket buffer.
 pub const DISCARD_READ_COUNT_MAX: usize = 4096;
 /// Periods for which a challenge is valid. A peer renews it with each clock request, and asks again if one is lost.

@@ -5,7 +5,7 @@
 //! fill. Input beyond the share is *excess*. It is served whenever the worker has nothing else to do, so it waits for no
 //! timer. `journal/fair-queueing.md` has the alternatives.
 
-use crate::constants::VISIT_DATAGRAM_COUNT;
+use crate::constants::{BACKLOG_CREDIT_PERIODS_MAX, VISIT_DATAGRAM_COUNT};
 use crate::{LinkSet, RECEIVE_SIZE_MAX};
 use quorumloop_protocol::{FRAME_PERIODS, LOG_LENGTH, Timing};
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, Kind, Period, Time};
@@ -33,6 +33,9 @@ struct LinkQueue {
     service: AtomicI64,
     /// The nanoseconds spent on a replica's excess in this period. They have delayed no other link, so they use up no share.
     idle_service: AtomicI64,
+    /// The nanoseconds of a replica's input that use up no share, because the lane has just resumed. Only the total backlogs of correct replicas
+    /// are similar, so one would otherwise wait for idle time, which a resumed worker lacks for periods.
+    backlog_credit: AtomicI64,
     /// The monotonic time at which excess first waited since the link was last empty; [`Time::MAX`] if none has.
     excess_since: AtomicI64,
     postponed: SpinMutex<Postponed>,
@@ -71,6 +74,7 @@ impl FairQueue {
             datagram_rate,
             service: 0.into(),
             idle_service: 0.into(),
+            backlog_credit: 0.into(),
             excess_since: Time::MAX.into(),
             postponed: datagram_rate.map_or_else(create_postponed, |_| Postponed::default()).into(),
             has_postponed: false.into(),
@@ -100,6 +104,9 @@ impl FairQueue {
             let skipped_count = (period - last_period - 1).clamp(0, LOG_LENGTH);
             if skipped_count >= FRAME_PERIODS && last_period != 0 {
                 self.resumption_period.store(period, Relaxed);
+                let credit = skipped_count.min(BACKLOG_CREDIT_PERIODS_MAX) * self.get_lead();
+                list_links(self.replica_links)
+                    .for_each(|index| self.links[index].backlog_credit.store(credit, Relaxed));
             }
             for link in &self.links {
                 link.service.store(-skipped_count * link.datagram_rate.unwrap_or(0) as i64, Relaxed);
@@ -120,6 +127,13 @@ impl FairQueue {
     #[inline]
     pub fn add_service(&self, link_index: usize, datagram_count: usize, duration: Time, is_idle: bool) {
         let link = &self.links[link_index];
+        if let credit @ 1.. = link.backlog_credit.load(Relaxed) {
+            let credit = self.find_resumption_period().map_or(0, |_| credit - duration);
+            link.backlog_credit.store(credit, Relaxed);
+            if credit > 0 {
+                return;
+            }
+        }
         if is_idle && link.datagram_rate.is_none() && self.is_over_share(link_index) {
             return link.idle_service.store(link.idle_service.load(Relaxed) + duration, Relaxed);
         }
@@ -144,8 +158,13 @@ impl FairQueue {
 
     /// One replica is always the first to send. The quarter of Δ by which it may lead covers its messages of a usual round.
     #[inline]
+    fn get_lead(&self) -> Time {
+        self.timing.delay_bound_ns / 4
+    }
+
+    #[inline]
     fn get_share(&self, link_index: usize) -> i64 {
-        let get_replica_share = || self.get_highest_other_service(link_index) + self.timing.delay_bound_ns / 4;
+        let get_replica_share = || self.get_highest_other_service(link_index) + self.get_lead();
         self.links[link_index].datagram_rate.map_or_else(get_replica_share, |rate| rate as i64)
     }
 
@@ -248,5 +267,20 @@ mod tests {
         assert!(queue.is_flooded(0, timing.period_ns + 1));
         queue.add_service(1, 1, 10_000, false);
         assert!(!queue.is_over_share(0));
+    }
+
+    #[test]
+    fn a_backlog_uses_up_no_share_until_its_credit_is_spent_or_has_expired() {
+        let timing = Timing { period_ns: 2_000_000, delay_bound_ns: 200_000, sensor_delay_ns: 0 };
+        let queue = FairQueue::new(timing, &[None; 3]);
+        [100, 200].into_iter().for_each(|period| queue.enter_period(period));
+        let credit = BACKLOG_CREDIT_PERIODS_MAX * queue.get_lead();
+        queue.add_service(0, 1, credit - 1, false);
+        assert!(!queue.is_over_share(0) && !queue.is_leading_replica(0));
+        queue.add_service(0, 1, 55_000, false);
+        assert!(queue.is_over_share(0));
+        (201..=200 + FRAME_PERIODS).for_each(|period| queue.enter_period(period));
+        queue.add_service(1, 1, 55_000, false);
+        assert!(queue.is_over_share(1));
     }
 }

@@ -529,7 +529,7 @@ impl Link {
 }
 
 /// True if a datagram that has waited for a stalled lane is of no use in `period`: the replica would refuse its frames, or its
-/// sender has repeated or superseded all its messages.
+/// sender has repeated or superseded all its messages. Verifying its checkpoints would delay the votes, and the next slot has newer ones.
 #[cold]
 fn is_outdated(timing: Timing, (header, kind, payload): (&Header, Kind, &[u8]), period: Period) -> bool {
     let is_transient =
@@ -537,6 +537,7 @@ fn is_outdated(timing: Timing, (header, kind, payload): (&Header, Kind, &[u8]), 
     timing.get_period(header.caused_at) <= period - FRAME_PERIODS
         && match kind {
             Kind::Frames => header.is_shifted,
+            Kind::Checkpoints => true,
             Kind::Messages => MessageGroup::decode_all(payload).all(is_transient),
             _ => false,
         }

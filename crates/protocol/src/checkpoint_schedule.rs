@@ -38,6 +38,13 @@ impl CheckpointSchedule {
     pub fn get_checkpoint_period(self, index: usize, period: Period) -> Period {
         period - ((period + self.phase + get_checkpoint_offset(index)) & (self.interval - 1))
     }
+
+    /// True if loop `index` may take or sign a checkpoint in `period` that a stall has made due in all loops at once. The groups take turns,
+    /// within half an interval, so the log still reaches the last certificate.
+    #[inline]
+    pub fn has_turn(self, index: usize, period: Period) -> bool {
+        (period + self.phase - (index / GROUP_SIZE) as Period) & ((self.interval - 1) / 2) == 0
+    }
 }
 
 #[cfg(test)]

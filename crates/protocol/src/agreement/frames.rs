@@ -2,7 +2,7 @@
 //! has those digests supplies them. A frame is hashed only once a vote asks for it, which none does in a loop in lockstep.
 
 use crate::frame_layout::{Row, SourceSet};
-use crate::{FrameLayout, LoopSet, Rejection, SHARD_SIZE_MAX, STORED_FRAME_PERIODS, allocate_bytes};
+use crate::{FRAME_PERIODS, FrameLayout, LoopSet, Rejection, SHARD_SIZE_MAX, STORED_FRAME_PERIODS, allocate_bytes};
 use quorumloop_wire::{Digest, Input, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, Value, ValueDigest};
 use std::cell::Cell;
 use std::ops::Range;
@@ -171,7 +171,35 @@ impl FrameStore {
 
     /// Hashes the local frames of `period` in `loops` together, which is faster than one by one when a vote asks for them.
     pub fn hash_local_frames(&self, loops: LoopSet, period: Period, buffer: &mut [Digest]) {
-        let get_row_index = |index| self.get_row_index(get_local_column(period), index);
+        self.hash_frames(get_local_column(period), loops, period, buffer);
+    }
+
+    /// As [`Self::hash_local_frames`] for the readings that the peers have sent. A row that repeats an earlier one is never searched.
+    pub fn hash_received_frames(&self, loops: LoopSet, buffer: &mut [Digest]) {
+        let get_readings = |column, index| {
+            let row_index = self.get_row_index(column, index);
+            let RowHeader { period, sources, .. } = self.headers[row_index];
+            (period, sources, self.layout.get_used_bytes(self.get_row(row_index, period, sources)))
+        };
+        for column in RECEIVED_COLUMNS {
+            let mut pending = (loops & self.disputed_loops).select_members(|index| {
+                let header = &self.headers[self.get_row_index(column, index)];
+                let is_repeated = |earlier| get_readings(earlier, index) == get_readings(column, index);
+                header.sources & !header.hashed_sources.get() != 0 && !(RECEIVED_COLUMNS.start..column).any(is_repeated)
+            });
+            // A faulty peer could give each row another period.
+            for _ in 0..FRAME_PERIODS {
+                let Some(first_index) = pending.into_iter().next() else { break };
+                let (period, ..) = get_readings(column, first_index);
+                let batch = pending.select_members(|index| get_readings(column, index).0 == period);
+                self.hash_frames(column, batch, period, buffer);
+                pending -= batch;
+            }
+        }
+    }
+
+    fn hash_frames(&self, column: usize, loops: LoopSet, period: Period, buffer: &mut [Digest]) {
+        let get_row_index = |index| self.get_row_index(column, index);
         for source in 0..SOURCE_COUNT_MAX {
             let unhashed = loops.select_members(|index| {
                 let header = &self.headers[get_row_index(index)];

@@ -79,7 +79,11 @@ impl Replica {
         // An aborted step restarts the loop once the replica could vote again.
         self.executable_loops.add_member(index);
         self.retain_local_frames(index);
-        self.preserve_idle_slot(index);
+        // The checkpoints of all late loops would take about a period, just when a peer or this replica resumes.
+        let has_turn = self.is_stalled(index) && self.checkpoint_schedule.has_turn(index, self.period);
+        if has_turn || !self.overload.is_active {
+            self.preserve_idle_slot(index);
+        }
         if !self.is_stalled(index) {
             let epoch_change = &mut self.recoveries[index].epoch_change;
             (epoch_change.attempt_periods, epoch_change.deadlock_periods) = (0, 0);
@@ -471,6 +475,7 @@ impl Replica {
         self.raise_voting_fence(index, period);
         self.reset_loops.add_member(index);
         self.starting_loops.add_member(index);
+        self.postponed_loops.set_member(index, false);
         let recovery = &mut self.recoveries[index];
         let is_signed = |state: &&[u8]| Digest::compute(&[state]) == state_digest;
         let carried_value = recovery.epoch_change.find_carried_value(head);

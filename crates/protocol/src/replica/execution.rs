@@ -4,8 +4,8 @@ use super::Replica;
 use crate::agreement::{CandidateValue, get_loop_index};
 use crate::executor::LoopExecution;
 use crate::{
-    Effects, Event, Execution, ExecutionMode, LoopSet, Priority, RestartCause, SPECULATING_LOOP_COUNT, SlotSet,
-    StepFailure, StepJob,
+    Effects, Event, Execution, ExecutionMode, LoopSet, Priority, RestartCause, SPECULATING_LOOP_COUNT, STALL_PERIODS,
+    SlotSet, StepFailure, StepJob,
 };
 use quorumloop_wire::{
     CheckpointId, Epoch, Input, LoopId, OutputStatement, Period, PrefetchRange, SOURCE_COUNT_MAX, SlotIndex,
@@ -250,7 +250,14 @@ impl Replica {
                 evidence,
             });
             // The last source is the operator's command, which is confirmed only once a checkpoint with it is saved.
-            if is_new_interval || !input.frames[SOURCE_COUNT_MAX - 1].is_empty() {
+            let has_command = !input.frames[SOURCE_COUNT_MAX - 1].is_empty();
+            if is_new_interval || has_command {
+                // A stall makes the checkpoints of many groups due in one slot. After a long one, the disk's period is too old to wait.
+                let is_postponed = self.overload.is_active
+                    && !has_command
+                    && schedule.get_checkpoint_period(index, row.period) < row.period
+                    && row.period - previous_period <= STALL_PERIODS;
+                self.postponed_loops.set_member(index, is_postponed);
                 self.recoveries[index].checkpoints.store_snapshot(position, row.period, state, is_voted, self.clock);
                 self.note_checkpoint_change(index);
             }

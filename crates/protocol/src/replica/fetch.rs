@@ -316,7 +316,9 @@ impl Replica {
             }
             None => false,
         };
-        request.is_current && (is_later(open_slot) || is_later(get_other_slot(open_slot)) || is_crossed())
+        // Any other request may follow a restart, and the observation precede it.
+        let is_voting = request.is_current || request.has_state;
+        is_voting && (is_later(open_slot) || is_later(get_other_slot(open_slot))) || request.is_current && is_crossed()
     }
 
     /// Returns the loop's certificate if it is newer than that of `peer` and needed, and otherwise no bytes.

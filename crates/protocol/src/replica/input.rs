@@ -115,6 +115,11 @@ impl Replica {
         match body {
             Body::Fetch(request) => {
                 checkpoints.vouchers.note_certified_id(sender, request.certified);
+                if !request.stored_votes.observations.contains(sender)
+                    && slot == self.log.heads[index].get_open_slot_id()
+                {
+                    self.overload.note_unobserved_peer(sender);
+                }
                 self.store_request(sender, index, slot, request);
             }
             Body::Checkpoint(part) => {

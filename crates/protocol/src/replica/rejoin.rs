@@ -17,7 +17,7 @@ impl Replica {
     #[inline]
     pub(super) fn note_checkpoint_change(&mut self, index: usize) {
         let checkpoints = &self.recoveries[index].checkpoints;
-        if checkpoints.has_unsigned_checkpoint() {
+        if checkpoints.has_unsigned_checkpoint() && !self.postponed_loops.contains(index) {
             if self.unsigned_loops.is_empty() {
                 // After the outputs, and 3 hops before the tick: the signature, a lagging peer's `FETCH`, and the certificate
                 // then reach that peer in time for its next step. Checkpoints within Δ of each other share a signature.
@@ -36,6 +36,13 @@ impl Replica {
         if checkpoints.has_diverged || checkpoints.certified.id > self.executor.loops[index].position {
             self.rejoining_loops.add_member(index);
         }
+    }
+
+    /// Call at each tick.
+    pub(super) fn release_postponed_checkpoints(&mut self) {
+        let loops = self.postponed_loops.select_members(|index| self.checkpoint_schedule.has_turn(index, self.period));
+        self.postponed_loops -= loops;
+        loops.into_iter().for_each(|index| self.note_checkpoint_change(index));
     }
 
     /// Stores `signer`'s verified proof of `checkpoint`. The signer may be this replica.

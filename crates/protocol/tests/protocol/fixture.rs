@@ -136,6 +136,7 @@ pub struct Node {
     pub loop_ids: Range<LoopId>,
     /// The frames that it has received.
     frames: Vec<(Period, [u8; 4])>,
+    settings: Settings,
     clock: Clock,
     writer: GroupWriter,
 }
@@ -147,14 +148,35 @@ impl Node {
     }
 
     pub fn start_shard(loop_ids: Range<LoopId>, index: usize, clock: Clock) -> Self {
-        let mut replica = Replica::new(&create_settings(), loop_ids.clone(), index, 0, |_, state| state.fill(0), clock);
+        Self::start_with_settings(&create_settings(), loop_ids, index, clock)
+    }
+
+    /// As [`Self::start_voting_shard`] for replica 0.
+    pub fn start_with_layout(loop_ids: Range<LoopId>, frame_layout: FrameLayout) -> Self {
+        let settings = Settings { frame_layout, ..create_settings() };
+        let mut node = Self::start_with_settings(&settings, loop_ids, 0, create_clock(EPOCH - 2, 0));
+        node.set_time(EPOCH + 1, 0);
+        node
+    }
+
+    fn start_with_settings(settings: &Settings, loop_ids: Range<LoopId>, index: usize, clock: Clock) -> Self {
+        let mut replica = Replica::new(settings, loop_ids.clone(), index, 0, |_, state| state.fill(0), clock);
         for loop_id in loop_ids.clone() {
             let certificate = encode_certificate(&Checkpoint { loop_id, ..create_checkpoint(0) }, &[0; 8]);
             replica.store_certificate(OpenedCertificate::parse(&certificate).unwrap()).unwrap();
         }
         let (recorder, writer) = Default::default();
-        let mut node =
-            Self { replica, recorder, step_count: 0, step_failure: None, loop_ids, frames: Vec::new(), clock, writer };
+        let mut node = Self {
+            replica,
+            recorder,
+            step_count: 0,
+            step_failure: None,
+            loop_ids,
+            frames: Vec::new(),
+            settings: settings.clone(),
+            clock,
+            writer,
+        };
         node.apply_rules();
         node
     }
@@ -230,7 +252,7 @@ impl Node {
 
     /// Applies the rules and runs steps until neither has anything left to do.
     pub fn apply_rules(&mut self) {
-        let mut job = StepJob::new(&create_settings());
+        let mut job = StepJob::new(&self.settings);
         self.replica.apply_rules(&mut self.recorder);
         while let Some(index) = self.replica.get_waiting_loops(Priority::Alternative).into_iter().next() {
             if !self.replica.claim_step(index, &mut job) {

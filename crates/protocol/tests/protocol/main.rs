@@ -29,6 +29,7 @@ mod reboot_shard;
 mod reboots;
 mod references;
 mod rejoin;
+mod resumption;
 mod shard;
 mod stable_views;
 mod stale_messages;
