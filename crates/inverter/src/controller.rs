@@ -86,7 +86,11 @@ impl Controller for InverterController {
         for (range, maximum) in limits.command_ranges.iter_mut().zip([active_kw, apparent_kva * reactive_max_pu]) {
             *range = -maximum as f32..=maximum as f32;
         }
-        let scales = compute_channel_scales(&settings);
+        let mut scales = compute_channel_scales(&settings);
+        // A derating of the inverter does not lower what its battery allows.
+        for scale in &mut scales[channel::CHARGE_CURRENT_LIMIT..=channel::DISCHARGE_CURRENT_LIMIT] {
+            *scale = math::max(f64::from(*scale), 1.0) as f32;
+        }
         for (index, (range, age_limit_ms)) in limits.plausible_ranges.iter_mut().zip(limits.age_limits_ms).enumerate() {
             *range = range.start() * scales[index]..=range.end() * scales[index];
             let limit_ms =

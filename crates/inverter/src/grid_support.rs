@@ -7,7 +7,7 @@ use crate::cause::Cause;
 use crate::cutoffs::Cutoffs;
 use crate::dispatch::Dispatch;
 use crate::observation::Interval;
-use crate::parameters::LoopSettings;
+use crate::parameters::{DROOP_DEADBAND_HZ, LoopSettings};
 use crate::power::{Delivery, Power};
 use crate::protection::Permission;
 use crate::settings::VoltageResponse;
@@ -147,7 +147,9 @@ impl GridSupport {
         let deviation_hz = read_channel(input, channel::FREQUENCY) - settings.profile.nominal_frequency_hz;
         let response = &settings.profile.frequency_response;
         let response_target_pu = compute_frequency_response_pu(settings, deviation_hz);
-        let is_frozen = response.is_dispatch_frozen && response_target_pu != 0.0;
+        // The frequency is outside a narrower deadband most of the time, which would defer every command for good.
+        let is_ordinary = settings.droop_percent != 0.0 && deviation_hz.abs() <= DROOP_DEADBAND_HZ;
+        let is_frozen = response.is_dispatch_frozen && response_target_pu != 0.0 && !is_ordinary;
         let previous = self.dispatch.power;
         if let Some(Delivery { is_running: true, setpoints, latest_output, .. }) = delivery {
             self.dispatch.advance_ramps(settings, command, elapsed_s, is_frozen);

@@ -16,6 +16,8 @@ use crate::site::{
 /// A day.
 const DURATION_MAX_S: f64 = 86_400.0;
 const DROOP_MIN_PERCENT: f64 = 0.1;
+/// The default of IEEE 1547.
+pub(crate) const DROOP_DEADBAND_HZ: f64 = 0.036;
 
 macro_rules! declare_parameters {
     ($settings:ident; $($name:ident: $unit:literal, $range:expr, $default:expr;)*) => {
@@ -41,7 +43,7 @@ declare_parameters! {
     series_cell_count: "", 1.0..=10_000.0, settings.battery.series_cell_count.into();
 
     droop_percent: "%", 0.0..=100.0, if has_standard_droop(settings) { 5.0 } else { 0.0 };
-    droop_deadband_hz: "Hz", 0.0..=2.0, 0.036;
+    droop_deadband_hz: "Hz", 0.0..=2.0, DROOP_DEADBAND_HZ;
     droop_during_ramp: "", 0.0..=1.0, settings.frequency_response.is_dispatch_frozen.into();
     frequency_response_time_s: "s", 0.0..=600.0, settings.frequency_response.response_time_s;
 

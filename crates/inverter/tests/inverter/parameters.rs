@@ -166,3 +166,25 @@ fn the_droop_keeps_the_enter_service_ramp_unless_droop_during_ramp_is_set() {
     let [_, power_kw] = measure_setpoint_range(&mut site, 310.0, impose_grid(1.0, 59.6));
     assert!(power_kw <= 100.0, "the power exceeds the enter-service ramp: {power_kw} kW");
 }
+
+#[test]
+fn a_site_with_a_narrow_deadband_follows_commands_at_an_ordinary_frequency() {
+    for (deadband_hz, frequency_hz, expected_kw) in [(0.0, 60.001, 999.2), (0.017, 59.98, 1002.5), (0.0, 59.94, 50.0)] {
+        let mut site = create_site("droop", LONG_PERIOD_NS, &[("droop_deadband_hz", deadband_hz)]).unwrap();
+        set_command(&mut site, 1000.0, Mode::Run);
+        run_seconds(&mut site, 30.0, impose_grid(1.0, frequency_hz));
+        assert_near(get_power_kw(&site), expected_kw, 0.2);
+    }
+}
+
+#[test]
+fn a_derated_site_keeps_its_power_beside_the_unchanged_limits_of_its_battery() {
+    for rated_power_kw in [800.0, 520.0] {
+        let mut site = create_deployed_loop("inverter");
+        site.command = Some(vec![500.0, 0.0, Mode::Run.to_value()]);
+        run_seconds(&mut site, 4.0, |_| {});
+        switch_parameters(&mut site, &[("rated_power_kw", rated_power_kw)]);
+        run_seconds(&mut site, 5.0, |_| {});
+        assert_near(site.applied[setpoint::ACTIVE_POWER], 500.0, 5.0);
+    }
+}
