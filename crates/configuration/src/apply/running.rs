@@ -7,7 +7,7 @@ use super::survey::{download_text, send_node_request};
 use crate::configuration::read_text;
 use crate::management::{Handlers, Request};
 use crate::{Configuration, FileParameters, NodeConfiguration, NodeKind, RunningController};
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
 use parking_lot::Mutex;
 use quorumloop_controller::Registry;
 use quorumloop_engine::hash_state;
@@ -269,12 +269,7 @@ pub fn read_running_parts(
     loads_library: bool,
 ) -> Result<Vec<RunningPart>> {
     let (cluster_id, groups) = match &file {
-        Ok(file) => {
-            let member_ids =
-                BTreeSet::from_iter(file.cluster.shards.iter().map(|it| BTreeSet::from_iter(&it.replicas)));
-            let list_members = |ids: BTreeSet<_>| ids.into_iter().map(|&id| file.get_node(id).clone()).collect();
-            (file.cluster.id, member_ids.into_iter().map(list_members).collect())
-        }
+        Ok(file) => (file.cluster.id, file.list_replica_groups()),
         Err(_) => match read_text(path).and_then(|text| ReplicaList::parse_text(&text)) {
             Ok(list) => (list.cluster_id, list.list_groups()),
             Err(_) => return file.map(|_| Vec::new()),
@@ -329,14 +324,48 @@ impl Configuration {
             let mut file = FileParameters::parse_text(&download_text(&cluster_id, replica, true)?)?;
             let defaults = send_node_request(&cluster_id, replica, &DefaultsRequest)?;
             file.defaults = Some(defaults.into_iter().map(|(name, bits)| (name, f64::from_bits(bits))).collect());
+            file.value_names = send_node_request(&cluster_id, replica, &RunningRequest)?.1.value_names;
             Ok(file)
         })
     }
 
-    /// Returns an earlier generation that replicas still run after `quorumloop apply`, if it has other loops or shards.
+    fn list_replica_groups(&self) -> Vec<ReplicaGroup> {
+        let member_ids = BTreeSet::from_iter(self.cluster.shards.iter().map(|it| BTreeSet::from_iter(&it.replicas)));
+        let list_members = |ids: BTreeSet<_>| ids.into_iter().map(|&id| self.get_node(id).clone()).collect();
+        member_ids.into_iter().map(list_members).collect()
+    }
+
+    /// Returns what the replicas run, if the file names a `controller_library` that none of them has.
+    fn find_running_library(&self, registry: &Registry) -> Option<Self> {
+        // Generation 0 has no descriptor that names its controller.
+        let is_applied =
+            self.plan.generation > 0 && self.plan.get_program().controller == self.cluster.program.get_identity();
+        if self.controller_library.is_none() || self.has_placeholder || is_applied {
+            return None;
+        }
+        let answers = fetch_group_answers(self.cluster.id, self.list_replica_groups()).ok()?;
+        let is_running = |configuration: &Self| {
+            answers.values().any(|(running, ..)| running.fingerprint == configuration.cluster.program.get_fingerprint())
+        };
+        if answers.is_empty() || is_running(self) {
+            return None;
+        }
+        // The new library may have replaced the running one under its file name.
+        [true, false].into_iter().find_map(|loads_library| {
+            let file = Err(anyhow!("the replicas run another controller_library"));
+            let parts = read_running_parts(&self.path, file, registry, loads_library).ok()?;
+            parts.into_iter().map(|part| part.configuration).find(is_running)
+        })
+    }
+
+    /// Returns an earlier generation that replicas still run after `quorumloop apply`, if it has other loops or shards. Otherwise
+    /// it returns their file if this one has another `controller_library`.
     pub fn find_running_configuration(&self, registry: &Registry) -> Option<Self> {
-        let file = (self.plan.generation > 0).then(|| self.clone())?;
-        let parts = read_running_parts(&self.path, Ok(file), registry, true).ok()?;
-        parts.into_iter().map(|part| part.configuration).find(|it| it.plan.generation < self.plan.generation)
+        let file = (self.plan.generation > 0).then(|| self.clone());
+        let parts = file.and_then(|file| read_running_parts(&self.path, Ok(file), registry, true).ok());
+        let mut configurations = parts.into_iter().flatten().map(|part| part.configuration);
+        configurations
+            .find(|it| it.plan.generation < self.plan.generation)
+            .or_else(|| self.find_running_library(registry))
     }
 }

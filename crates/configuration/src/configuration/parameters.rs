@@ -4,7 +4,9 @@ use super::Configuration;
 use super::file::RootTable;
 use super::plan::Plan;
 use anyhow::Context;
-use quorumloop_controller::{ControllerIdentity, ParameterValues, Program, Registry, partition_by_defaults};
+use quorumloop_controller::{
+    ControllerIdentity, ParameterValues, Program, Registry, ValueNames, partition_by_defaults,
+};
 use quorumloop_engine::{Sites, hash_state};
 use quorumloop_wire::LoopId;
 use std::collections::{BTreeMap, HashMap};
@@ -27,11 +29,13 @@ pub fn list_loop_parameters(table: &RootTable, sites: &Sites) -> LoopParameters 
 /// The parameters of a signed file that is not loaded.
 #[derive(Clone, Debug, PartialEq)]
 pub struct FileParameters {
-    controller: ControllerIdentity,
+    pub controller: ControllerIdentity,
     /// The values that the file states.
     pub by_loop: LoopParameters,
     /// Those of the file's controller, if this host has it.
     pub defaults: Option<ParameterValues>,
+    /// Those of the same controller. They are empty without `defaults`.
+    pub value_names: ValueNames,
 }
 
 impl RootTable {
@@ -43,7 +47,12 @@ impl RootTable {
 impl FileParameters {
     fn new(table: &RootTable, plan: &Plan) -> Self {
         let by_loop = list_loop_parameters(table, &plan.list_sites());
-        Self { controller: plan.get_program().controller.clone(), by_loop, defaults: None }
+        Self {
+            controller: plan.get_program().controller.clone(),
+            by_loop,
+            defaults: None,
+            value_names: Default::default(),
+        }
     }
 
     /// `text` has the table `applied`.
@@ -65,10 +74,12 @@ impl FileParameters {
         registration.flatten().into_iter().fold(former, |former, it| former.with_defaults_of(&it.program))
     }
 
-    /// Takes the defaults of `program`, if that is the file's controller.
+    /// Takes the defaults and the value names of `program`, if that is the file's controller.
     fn with_defaults_of(self, program: &Program) -> Self {
-        let defaults = (program.get_identity() == self.controller).then(|| program.list_defaults());
-        Self { defaults: defaults.or(self.defaults), ..self }
+        if program.get_identity() != self.controller {
+            return self;
+        }
+        Self { defaults: Some(program.list_defaults()), value_names: program.get_value_names().clone(), ..self }
     }
 
     /// Returns the stated values of `loop_id` that equal their defaults. If those are unknown, any value may.
