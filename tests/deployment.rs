@@ -87,6 +87,8 @@ mod real_devices;
 mod recorded_changes;
 #[path = "deployment/reloads.rs"]
 mod reloads;
+#[path = "deployment/removed_sites.rs"]
+mod removed_sites;
 #[path = "deployment/rival_changes.rs"]
 mod rival_changes;
 #[cfg(target_arch = "x86_64")]
@@ -98,6 +100,8 @@ mod shared_shard;
 mod startable_files;
 #[path = "deployment/state_claims.rs"]
 mod state_claims;
+#[path = "deployment/stopped_changes.rs"]
+mod stopped_changes;
 #[path = "deployment/stored_state.rs"]
 mod stored_state;
 #[path = "deployment/telemetry.rs"]

@@ -6,3 +6,5 @@
 - **Fix:** the artifact records which values are stated defaults, and the configured controller ignores those that it does not declare. Ignoring every unknown value of the file would have lifted a limit whose parameter was renamed.
 - **Test:** `parameter_edits::a_controller_may_drop_a_parameter_only_if_a_loop_with_a_set_has_its_default`.
 - **Cost:** version 2 of the artifact, which no release has, holds those values in place of a flag.
+
+**Later.** `apply` now [reads the states of stopped replicas](../changes-of-stopped-nodes.md), and refuses before anything changes. `stopped_changes.rs` has the tests, also this one.

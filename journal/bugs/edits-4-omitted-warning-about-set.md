@@ -6,3 +6,5 @@
 - **Fix:** it depends only on the conversion. The loop still has its safe setpoints until `rollback --to-file`: `apply` cannot check the states of stopped nodes (storage-14).
 - **Test:** `parameter_edits::an_offline_change_to_a_controller_without_parameters_names_the_unchecked_values`.
 - **Cost:** none.
+
+**Later.** `apply` now [reads the states of stopped replicas](../changes-of-stopped-nodes.md), and refuses before anything changes. `stopped_changes.rs` has the tests, in place of that of the warning.

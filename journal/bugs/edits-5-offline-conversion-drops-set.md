@@ -7,3 +7,5 @@
   The conversion cannot read the artifact itself, because it must give the same bytes on a replica that lacks it. A trip of every loop that loses a deployed controller would have lost the values too, and stopped loops without any.
 - **Test:** `parameter_edits::replicas_refuse_an_offline_conversion_that_would_discard_the_values_of_a_set`.
 - **Cost:** the nodes stay stopped until the operator has corrected the change.
+
+**Later.** `apply` now [reads the states of stopped replicas](../changes-of-stopped-nodes.md), and refuses before anything changes. `stopped_changes.rs` has the tests, also that of the replicas' refusal.

@@ -6,4 +6,5 @@
 - **Cause:** Only the replicas decided whether the deferred generation had run.
 - **Fix:** If a running actuator node has given up a loop, the edit is planned from the deferred generation, so the loop returns tripped.
 - **Test:** `a_loop_returns_tripped_once_its_actuator_node_has_run_the_deferred_removal`.
-- **Cost:** The other losses of that generation then stand too, and the plan lists them. An actuator node that has stopped again is not seen.
+- **Cost:** The other losses of that generation then stand too, and the plan lists them. An actuator node that does not answer counts as having run it, unless its data directory shows an earlier generation
+  (`a_loop_returns_tripped_if_its_actuator_node_has_stopped_again_after_the_deferred_removal`).

@@ -9,3 +9,5 @@ An independent test of cd37a280 found it. With another period and a rating of 40
 **Test.** `a_conversion_that_would_skip_the_adaptation_of_a_state_is_refused`.
 
 **Cost.** Two changes instead of one. Two changes of stopped nodes in a row are not compared with each other.
+
+**Later.** `apply` now [reads the states of stopped replicas](../changes-of-stopped-nodes.md), and refuses before anything changes. `stopped_changes.rs` has the tests.

@@ -9,3 +9,5 @@ An independent test of cd37a280 found it. The loop had `set reading_age_max_ms=5
 **Test.** `a_restore_refuses_a_period_at_which_the_values_of_a_set_are_invalid`. An expected failure beside it shows the stopped nodes.
 
 **Cost.** None.
+
+**Later.** `apply` now [reads the states of stopped replicas](../changes-of-stopped-nodes.md), and refuses before anything changes. `stopped_changes.rs` has the tests, in place of the expected failure.

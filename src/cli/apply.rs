@@ -140,6 +140,7 @@ fn apply_change(arguments: ApplyArguments, backup_directory: Option<PathBuf>, re
         has_updated_devices: arguments.devices_updated,
         list_member_faults: Some(quorumloop_client::status::list_member_faults),
         check_parameters: Some(check_parameters),
+        list_revoked_keys: Some(quorumloop_client::audit::list_revoked_keys),
         check_gateways: Some(crate::devices::check_gateways),
     };
     let mut output = arguments.output.start_output();

@@ -5,7 +5,6 @@ use quorumloop_client::dispatch::{Outcome, describe_loops};
 use quorumloop_client::programs::{ProgramChange, SwitchPlan, describe_change};
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::apply::{ApplyOutcome, ParameterChange};
-use quorumloop_controller::Retention;
 use quorumloop_wire::{LoopId, SecretKey};
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::io::Write;
@@ -35,8 +34,9 @@ pub fn check_parameters(
         return Ok(());
     }
     let mut plan = SwitchPlan::new(configuration, loops, &ProgramChange::FollowFile(change.former_file.clone()))?;
+    plan.check_conversions(change)?;
     if change.has_conversion {
-        return plan.check_kept_parameters(change.former_file.as_deref(), change.retention);
+        return Ok(());
     }
     let switched_loops = Vec::from_iter(plan.list_switches().map(|(loop_id, _)| loop_id));
     plan.upload_artifacts(key, |_| ())?;
@@ -86,9 +86,7 @@ fn check_running_parameters(configuration: &Configuration, loops: impl Iterator<
 pub fn follow_file(outcome: &ApplyOutcome, key: &SecretKey, output: &mut dyn Write) -> Result<bool> {
     let ApplyOutcome { configuration, parameter_change, .. } = outcome;
     let has_parameters = !configuration.cluster.program.get_parameters().is_empty();
-    // The former controller may have had parameters.
-    let keeps_values = parameter_change.has_conversion && parameter_change.retention != Some(Retention::Nothing);
-    if !has_parameters && !keeps_values && configuration.controller_library.is_none() {
+    if !has_parameters && configuration.controller_library.is_none() {
         return Ok(true);
     }
     let loops = &Vec::from_iter(configuration.get_loops());
@@ -103,18 +101,9 @@ pub fn follow_file(outcome: &ApplyOutcome, key: &SecretKey, output: &mut dyn Wri
     // Loops that do not run yet get the file's values if they start without a state, or convert it.
     let unreachable_loops = plan.list_failures().filter(|(_, outcome)| matches!(outcome, Outcome::Unreachable { .. }));
     let unreachable_loops = Vec::from_iter(unreachable_loops.map(|(loop_id, _)| loop_id));
-    if !unreachable_loops.is_empty() {
+    if has_parameters && !unreachable_loops.is_empty() {
         let loops = describe_loops(configuration, &unreachable_loops);
-        if has_parameters {
-            writeln!(output, "If you have edited parameters of {loops}, run `apply` again once they run.")?;
-        }
-        if keeps_values {
-            writeln!(
-                output,
-                "The parameters from `set` of {loops} are unchecked. A loop whose values the new controller or period refuses \
-                 fails its steps until `set` or `rollback --to-file` corrects them."
-            )?;
-        }
+        writeln!(output, "If you have edited parameters of {loops}, run `apply` again once they run.")?;
     }
     plan.upload_artifacts(key, |_| ())?;
     let report = plan.send_commands(key, None)?;

@@ -11,7 +11,7 @@ use quorumloop_configuration::{Configuration, NodeKind};
 use quorumloop_controller::{Column, Registry};
 use quorumloop_history::{Export, ExportSummary, ExportedLoop, OutputColumn, OutputFormat, Rate, SamplesRequest};
 use quorumloop_node::read_system_clock;
-use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, Time};
+use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, Time, WEAK_QUORUM_SIZE};
 use std::io::{ErrorKind, Write, stderr, stdout};
 use std::ops::Range;
 use std::process::ExitCode;
@@ -96,7 +96,10 @@ impl TelemetryArguments {
             let file = part.outdated_file.as_ref()?;
             let names =
                 Vec::from_iter(file.cluster.find_shard(loop_id)?.replicas.iter().map(|&id| &file.get_node(id).name));
-            Some(replica_nodes.clone().filter(|node| names.contains(&&node.name)).map(|node| node.id).collect())
+            let ids =
+                Vec::from_iter(replica_nodes.clone().filter(|node| names.contains(&&node.name)).map(|node| node.id));
+            // The first shard has copied the samples before those replicas left.
+            Some(if ids.len() < WEAK_QUORUM_SIZE { cluster.shards[0].replicas.clone() } else { ids })
         };
         let describe_loop = |loop_id: LoopId| {
             let replicas = cluster.find_shard(loop_id).map(|shard| shard.replicas.clone()).or(all_replicas.clone());

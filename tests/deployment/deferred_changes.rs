@@ -45,6 +45,23 @@ fn a_loop_returns_tripped_once_its_actuator_node_has_run_the_deferred_removal() 
 }
 
 #[test]
+fn a_loop_returns_tripped_if_its_actuator_node_has_stopped_again_after_the_deferred_removal() {
+    let mut site = Site::install_hosts(2);
+    site.command_loop("site0/0,site0/1", 700, 1);
+    site.edit_configuration("loop_count = 2", "loop_count = 1");
+    site.run_command("apply --defer --allow-removal", 0);
+    site.stop_node("actuator0", Signal::TERM);
+    site.start_hosts(&["actuator0"]);
+    site.stop_node("actuator0", Signal::TERM);
+    site.edit_configuration("loop_count = 1", "loop_count = 2");
+    site.run_command("apply --allow-restart", 1);
+    site.start_hosts(&["actuator0"]);
+    site.run_command("apply --allow-restart", 0);
+    wait_until("the trip of the returning loop", || site.fetch_operator_trips().len() == 1);
+    assert_eq!(site.fetch_loop_commands(["site0/0"]), [Some([700.0, 1.0])]);
+}
+
+#[test]
 fn undoing_a_deferred_removal_keeps_the_command_also_beside_a_stopped_replica() {
     let mut site = Site::install_hosts(2);
     site.command_loop("site0/0,site0/1", 700, 1);

@@ -133,3 +133,13 @@ fn modules_replace_a_library_and_each_other() {
     site.expect_refusal("deploy trapping.wasm --all", "the conversion of a state fails: the controller trapped");
     crate::programs::check_continuous_switches(&site, "first.wasm", "second.wasm");
 }
+
+#[test]
+#[ignore = "needs clang for wasm32"]
+fn each_loop_runs_the_module_or_the_library_of_the_model() {
+    crate::parameter_model::check_conversions(4, |site| {
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/integrator.c");
+        site.run_command(&format!("build-controller {source} --output second.wasm -- -DVERSION=2 -DCONVERSION=1"), 0);
+        "second.wasm"
+    });
+}

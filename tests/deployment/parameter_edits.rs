@@ -10,12 +10,12 @@ use std::process::Stdio;
 
 impl Site {
     #[track_caller]
-    fn wait_for_gains(&self, version: f64, gains: &[f64]) {
+    pub fn wait_for_gains(&self, version: f64, gains: &[f64]) {
         (0..).zip(gains).for_each(|(loop_id, &gain)| self.wait_for_program(loop_id, version, gain, -1.0));
     }
 
     /// The state follows the gain, so it is always a multiple of that.
-    fn start_scaling_integrators(parameters: &str) -> Self {
+    pub fn start_scaling_integrators(parameters: &str) -> Self {
         let mut site = Self::new(2);
         site.compile_integrator("first", &["SCALES_INTEGRAL", "CONVERSION 1"]);
         site.edit_configuration("\"inverter\"", "'integrator'\ncontroller_library = 'libfirst.so'");
@@ -25,16 +25,21 @@ impl Site {
     }
 
     #[track_caller]
-    fn expect_error(&self, arguments: &str, expected: &str) {
+    pub fn expect_error(&self, arguments: &str, expected: &str) {
         let text = self.run_command(arguments, 2);
         assert!(text.contains(expected), "{arguments}: expected {expected:?} in {text}");
     }
 
-    /// Replaces `former_library` while the nodes are stopped, and keeps the commands.
-    fn apply_library_offline(&self, former_library: &str, library: &str) -> String {
-        fs::copy(self.get_path("quorumloop.toml"), self.get_path("former.toml")).unwrap();
-        self.edit_configuration(former_library, library);
-        self.run_command("apply --keep commands --from former.toml", 0)
+    /// `entries` are the C initializers of the library's value names.
+    pub fn compile_with_names(&self, name: &str, entries: &str) {
+        let function = format!(
+            "const quorumloop_value_name *quorumloop_get_value_names(size_t *count) {{
+                static const quorumloop_value_name names[] = {{{entries}}};
+                *count = sizeof names / sizeof *names;
+                return names;
+            }}"
+        );
+        self.compile_library(name, &format!("{SOURCE}{function}"));
     }
 
     /// Pauses an `apply` once the nodes have its file, until `interrupt` has returned.
@@ -160,26 +165,6 @@ fn discarding_the_controllers_states_keeps_the_values_of_a_set() {
 }
 
 #[test]
-fn replicas_refuse_an_offline_conversion_that_would_discard_the_values_of_a_set() {
-    for library in ["libfirst.so", "libsecond.so"] {
-        let mut site = Site::start_integrators(2, "");
-        site.run_command("deploy libsecond.so --all", 0);
-        site.run_command("set --loop 1 gain=7", 0);
-        site.compile_integrator("other", &["VERSION 3"]);
-        site.stop_all_nodes(Signal::TERM);
-        site.apply_library_offline("libfirst.so", "libother.so");
-        let output = site.create_command("replica replica0").output().unwrap();
-        let text = String::from_utf8_lossy(&output.stderr);
-        assert!(text.contains("site0/1 would keep its commands, and lose its values of gain"), "{text}");
-
-        site.apply_library_offline("libother.so", library);
-        site.start_nodes();
-        let expected = json!([[1], 2, { "gain": 7.0 }]);
-        wait_until("loop 1 has its gain", || site.read_programs().as_array().unwrap().contains(&expected));
-    }
-}
-
-#[test]
 fn a_set_must_be_valid_at_a_deferred_period() {
     let mut site = Site::new(1);
     site.start_nodes();
@@ -198,38 +183,6 @@ fn a_set_is_refused_while_another_controller_is_deferred() {
     site.run_command("apply --allow-restart", 0);
     site.wait_for_recovery();
     site.run_command("set --all gain=7", 0);
-}
-
-#[test]
-fn an_offline_change_to_a_controller_without_parameters_names_the_unchecked_values() {
-    let mut site = Site::start_integrators(1, "");
-    site.compile_library(
-        "other",
-        &SOURCE
-            .replace("quorumloop_get_parameters", "get_unused_parameters")
-            .replace("quorumloop_apply_parameters", "apply_unused_parameters"),
-    );
-    site.stop_all_nodes(Signal::TERM);
-    let output = site.apply_library_offline("libfirst.so", "libother.so");
-    assert!(output.contains("The parameters from `set` of loop 0 are unchecked"), "{output}");
-}
-
-#[test]
-fn a_controller_may_drop_a_parameter_only_if_a_loop_with_a_set_has_its_default() {
-    let mut site = Site::start_integrators(2, "limit = 100");
-    site.run_command("set --all gain=7", 0);
-    site.run_command("set --loop 1 limit=50", 0);
-    site.compile_library("other", &format!("#define VERSION 3\n{SOURCE}").replace(r#"{"limit", "#, r#"{"ceiling", "#));
-    site.stop_all_nodes(Signal::TERM);
-    fs::copy(site.get_path("quorumloop.toml"), site.get_path("former.toml")).unwrap();
-    site.edit_configuration("limit = 100", "");
-    site.edit_configuration("libfirst.so", "libother.so");
-    site.run_command("apply --keep commands --from former.toml --supersede", 0);
-    NODE_NAMES.into_iter().for_each(|name| site.start_node(name));
-    let has_new_output = |loop_id| site.list_integrator_outputs(loop_id).iter().any(|it| it.version == 3.0);
-    site.wait_for_status("refuses the loop's parameters");
-    wait_until("loop 0 runs the new controller", || has_new_output(0));
-    assert!(!has_new_output(1));
 }
 
 #[test]
@@ -304,20 +257,10 @@ fn an_apply_that_changes_no_value_keeps_the_rollback_target() {
 #[test]
 fn a_deployed_controller_must_keep_the_value_names() {
     let mut site = Site::new(1);
-    let compile_with_names = |name: &str, entries: &str| {
-        let function = format!(
-            "const quorumloop_value_name *quorumloop_get_value_names(size_t *count) {{
-                static const quorumloop_value_name names[] = {{{entries}}};
-                *count = sizeof names / sizeof *names;
-                return names;
-            }}"
-        );
-        site.compile_library(name, &format!("{SOURCE}{function}"));
-    };
-    compile_with_names("first", r#"{"target", 2, "stop"}"#);
-    compile_with_names("renumbered", r#"{"target", 2, "boost"}, {"target", 3, "stop"}"#);
-    compile_with_names("renamed", r#"{"target", 3, "halt"}"#);
-    compile_with_names("extended", r#"{"target", 3, "boost"}, {"target", 2, "stop"}"#);
+    site.compile_with_names("first", r#"{"target", 2, "stop"}"#);
+    site.compile_with_names("renumbered", r#"{"target", 2, "boost"}, {"target", 3, "stop"}"#);
+    site.compile_with_names("renamed", r#"{"target", 3, "halt"}"#);
+    site.compile_with_names("extended", r#"{"target", 3, "boost"}, {"target", 2, "stop"}"#);
     site.edit_configuration("\"inverter\"", "'integrator'\ncontroller_library = 'libfirst.so'");
     site.start_nodes();
     for name in ["renumbered", "renamed"] {
@@ -339,16 +282,18 @@ fn the_alarm_for_stale_inputs_follows_the_age_limit_of_a_set() {
 }
 
 #[test]
-#[should_panic(expected = "the period is accepted although the loop's parameters refuse it")]
-fn known_issue_an_apply_on_stopped_nodes_refuses_a_period_at_which_the_values_of_a_set_are_invalid() {
-    let mut site = Site::new(1);
-    site.start_nodes();
-    site.run_command("set --all reading_age_max_ms=50", 0);
-    site.stop_all_nodes(Signal::TERM);
-    // The workstation has none of the replicas' files.
-    fs::remove_dir_all(site.get_path("data")).unwrap();
-    fs::copy(site.get_path("quorumloop.toml"), site.get_path("former.toml")).unwrap();
-    site.edit_configuration("period_us = 20000", "period_us = 40000");
-    let output = site.create_command("apply --from former.toml").output().unwrap();
-    assert!(!output.status.success(), "the period is accepted although the loop's parameters refuse it");
+fn status_and_backup_use_the_running_library_while_an_edit_names_another() {
+    let site = Site::start_integrators(1, "");
+    site.run_command("dispatch --all target=70", 0);
+    site.compile_integrator("other", &["VERSION 3", "FIELD_NAME \"goal\""]);
+    for generation in 0..2 {
+        site.edit_configuration("libfirst.so", "libother.so");
+        site.wait_for_status("target=70");
+        site.run_command(&format!("backup backup{generation}"), 0);
+        assert!(site.get_path(&format!("backup{generation}/libfirst.so")).exists());
+        site.edit_configuration("libother.so", "libfirst.so");
+        site.run_command("apply", 0);
+    }
+    fs::rename(site.get_path("libother.so"), site.get_path("libfirst.so")).unwrap();
+    site.wait_for_status("target=70");
 }

@@ -29,6 +29,9 @@ enum Action {
     Backup,
     Restore,
     RestoreCommands,
+    /// Changes the period with `--keep commands`.
+    Conversion,
+    StoppedConversion,
 }
 
 struct Model {
@@ -39,7 +42,9 @@ struct Model {
     /// `None` where the manual leaves it open, as after a command that has changed no value.
     rollback_targets: [Option<Program>; LOOP_COUNT],
     backup: (String, StatedValues, [Program; LOOP_COUNT]),
-    checked_periods: [i64; LOOP_COUNT],
+    /// Of the outputs. Their period numbers change with the period.
+    checked_counts: [usize; LOOP_COUNT],
+    deployed_file: &'static str,
 }
 
 fn format_table(stated: &StatedValues) -> String {
@@ -72,7 +77,16 @@ impl Model {
         site.run_command("apply", 0);
         let (programs, generator) = ([create_file_program(&stated); LOOP_COUNT], fastrand::Rng::with_seed(seed));
         let backup = (String::new(), stated.clone(), programs);
-        Self { site, generator, stated, programs, rollback_targets: [None; _], backup, checked_periods: [0; _] }
+        Self {
+            site,
+            generator,
+            stated,
+            programs,
+            rollback_targets: [None; _],
+            backup,
+            checked_counts: [0; _],
+            deployed_file: "libsecond.so",
+        }
     }
 
     fn switch_loop(&mut self, loop_index: usize, arguments: &str, program: Program) {
@@ -118,6 +132,31 @@ impl Model {
         self.site.run_command("reset --all", 0);
     }
 
+    /// Each loop keeps its values and gets the file's controller, or `apply` refuses because a deployed one would lose them.
+    fn change_period(&mut self, is_stopped: bool) {
+        let mut lines = ["period_us = 20000", "period_us = 25000"];
+        lines.sort_by_key(|line| !self.site.read_file("quorumloop.toml").contains(line));
+        if is_stopped {
+            self.site.stop_sites();
+        }
+        self.site.edit_configuration(lines[0], lines[1]);
+        let output = self.site.create_command("apply --allow-restart --keep commands").output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        println!("{text}");
+        if output.status.code() == Some(2) {
+            let has_deployment = self.programs.iter().any(|program| program.version == 2.0);
+            assert!(has_deployment && text.contains("would lose its values"), "{text}");
+            self.site.edit_configuration(lines[1], lines[0]);
+        } else {
+            self.programs = self.programs.map(|program| Program { version: 1.0, ..program });
+            self.rollback_targets = [None; _];
+        }
+        if is_stopped {
+            self.site.start_nodes();
+        }
+        self.site.wait_for_recovery();
+    }
+
     fn execute_action(&mut self, action: Action, step_index: usize) {
         let (loop_index, index) = (self.generator.usize(..LOOP_COUNT), self.generator.usize(..PARAMETERS.len()));
         let (name, value) = (PARAMETERS[index].0, self.generator.choice(PARAMETERS[index].1).unwrap());
@@ -128,7 +167,11 @@ impl Model {
                 program.values[index] = value;
                 self.switch_loop(loop_index, &format!("set {name}={value}"), program);
             }
-            Action::Deploy => self.switch_loop(loop_index, "deploy libsecond.so", Program { version: 2.0, ..program }),
+            Action::Deploy => self.switch_loop(
+                loop_index,
+                &format!("deploy {}", self.deployed_file),
+                Program { version: 2.0, ..program },
+            ),
             Action::Rollback => {
                 for (loop_index, target) in self.rollback_targets.into_iter().enumerate() {
                     target.into_iter().for_each(|target| self.switch_loop(loop_index, "rollback", target));
@@ -147,6 +190,11 @@ impl Model {
             }
             Action::Restore => self.restore_backup(true),
             Action::RestoreCommands => self.restore_backup(false),
+            Action::Conversion | Action::StoppedConversion => {
+                self.change_period(matches!(action, Action::StoppedConversion));
+                // The state of a deployed controller cannot be restored at another period.
+                self.execute_action(Action::Backup, step_index);
+            }
         }
     }
 
@@ -161,29 +209,29 @@ impl Model {
             let text = String::from_utf8([refusal.stdout, refusal.stderr].concat()).unwrap();
             assert!(text.contains(&format!("expected 0 to {}", program.values[1])), "{text}, expected {program:?}");
             let outputs = self.site.list_integrator_outputs(loop_index as u32);
-            for &[before, output] in outputs.array_windows() {
+            for (index, &[before, output]) in (1..).zip(outputs.array_windows()) {
                 // A trip has the version 0.
                 let is_comparable = (before.epoch, before.period + 1) == (output.epoch, output.period)
                     && before.version > 0.0
                     && output.version > 0.0;
                 let observed = [output.version, output.integral - before.integral];
                 let is_expected = [former[loop_index], program].map(list_outputs).contains(&observed);
-                let is_new = output.period > self.checked_periods[loop_index];
+                let is_new = index >= self.checked_counts[loop_index];
                 assert!(
                     is_expected || !is_comparable || !is_new,
                     "loop {loop_index}: {output:?} after {before:?}, expected {program:?}"
                 );
             }
-            self.checked_periods[loop_index] = outputs.last().unwrap().period;
+            self.checked_counts[loop_index] = outputs.len();
         }
     }
 }
 
-fn check_seed(seed: u64) {
+fn check_actions(mut model: Model, further_actions: &[Action]) {
     use Action::*;
-    let mut model = Model::new(seed);
     let mut actions = [[Set; 6].as_slice(), &[Edit; 4], &[Rollback; 3], &[Deploy; 2]].concat();
     actions.extend([RollbackToFile, DeferredEdit, UneditedApply, Restart, Backup, Backup, Restore, RestoreCommands]);
+    actions.extend(further_actions);
     model.generator.shuffle(&mut actions);
     for (step_index, action) in [Set, Backup].into_iter().chain(actions).enumerate() {
         let former = model.programs;
@@ -192,12 +240,24 @@ fn check_seed(seed: u64) {
     }
 }
 
+/// `build_file` creates the controller of version 2 that the loops get from `deploy`, and returns its name.
+pub fn check_conversions(seed: u64, build_file: impl FnOnce(&Site) -> &'static str) {
+    let mut model = Model::new(seed);
+    model.deployed_file = build_file(&model.site);
+    check_actions(model, &[Action::Conversion, Action::StoppedConversion].repeat(2));
+}
+
+#[test]
+fn each_loop_runs_the_program_of_the_model_through_conversions() {
+    check_conversions(3, |_| "libsecond.so");
+}
+
 #[test]
 fn each_loop_runs_the_program_of_the_model_with_seed_1() {
-    check_seed(1);
+    check_actions(Model::new(1), &[]);
 }
 
 #[test]
 fn each_loop_runs_the_program_of_the_model_with_seed_2() {
-    check_seed(2);
+    check_actions(Model::new(2), &[]);
 }

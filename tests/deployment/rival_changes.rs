@@ -109,6 +109,13 @@ fn the_first_apply_takes_a_new_key_but_none_that_a_reload_has_revoked() {
     site.wait_for_recovery();
     fs::write(site.get_path("quorumloop.toml"), earlier_text.replace("loop_count = 1", "loop_count = 2")).unwrap();
     assert!(site.run_command("apply", 2).contains("the key alice has been revoked"));
+    // Release 0.5.0 has recorded a revocation only in the audit log.
+    site.stop_all_nodes(Signal::TERM);
+    for name in crate::NODE_NAMES {
+        fs::remove_file(site.get_path(&format!("data/{name}/revoked_keys"))).unwrap();
+    }
+    site.start_hosts(&crate::NODE_NAMES);
+    assert!(site.run_command("apply", 2).contains("the key alice has been revoked"));
     fs::copy(site.get_path(HOST_FILE), site.get_path("quorumloop.toml")).unwrap();
     site.run_command("key add bob --actions trip", 0);
     site.run_command("apply", 0);

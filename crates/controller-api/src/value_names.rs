@@ -77,7 +77,12 @@ impl ValueNames {
 
     /// Returns one of these that `other` lacks, although it names values of that signal.
     pub fn find_conflict(&self, other: &Self) -> Option<&ValueName> {
-        self.0.iter().find(|entry| other.list_names(&entry.signal).next().is_some() && !other.0.contains(entry))
+        self.list_conflicts(other).next()
+    }
+
+    /// Lists all results that [`Self::find_conflict`] could have.
+    pub fn list_conflicts<'a>(&'a self, other: &Self) -> impl Iterator<Item = &'a ValueName> {
+        self.0.iter().filter(|entry| other.list_names(&entry.signal).next().is_some() && !other.0.contains(entry))
     }
 
     /// Returns the name of `value` of `signal`, or else the number.

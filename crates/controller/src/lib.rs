@@ -51,7 +51,9 @@ pub use loop_time::{
 #[cfg(feature = "modules")]
 pub use module::ModuleCache;
 pub use module_interface::{ModuleHash, ModuleProbe};
-pub use parameter_edits::{ParameterEdits, edit_parameters, list_edits, partition_by_defaults};
+pub use parameter_edits::{
+    ParameterEdits, edit_parameters, list_changed_parameters, list_edits, partition_by_defaults,
+};
 pub use parameters::{LoopProfile, ParameterError, ParameterSet, ParameterValues};
 pub use profile_builder::ProfileBuilder;
 pub use program::{Column, LoopProgram, Program, RecordedProgram, StoredParts, SwitchError};

@@ -28,6 +28,19 @@ impl Program {
     }
 }
 
+/// Lists the parameters with `defaults` that have other `values` than `former_values`. As in a switch, one that the former
+/// controller is not known to have counts as unchanged.
+pub fn list_changed_parameters(
+    (former_values, former_defaults): (&ParameterValues, Option<&ParameterValues>),
+    (values, defaults): (&ParameterValues, &ParameterValues),
+) -> Vec<String> {
+    let is_changed = |&(name, default): &(&String, &f64)| {
+        let former_value = former_values.get(name).or(former_defaults.and_then(|it| it.get(name)));
+        former_value.is_some_and(|former_value| former_value != values.get(name).unwrap_or(default))
+    };
+    defaults.iter().filter(is_changed).map(|(name, _)| name.clone()).collect()
+}
+
 /// Returns those of `values` that differ from `defaults`, and those that equal them.
 pub fn partition_by_defaults(
     values: &ParameterValues,

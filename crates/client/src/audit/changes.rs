@@ -1,7 +1,7 @@
 //! Describes a change of the configuration, in the same words on every replica.
 
-use super::AuditResult;
 use super::record::Record;
+use super::{AuditResult, read_audit_log};
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::keys::OPERATOR_NAME;
 use quorumloop_engine::hash_state;
@@ -9,6 +9,7 @@ use quorumloop_wire::{PublicKey, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
+const ACTION_PREFIX: &str = "change the configuration: ";
 const GENERATION: &str = "generation";
 const RESTORE: &str = "backup";
 /// A description names at most this many items, which is enough for replacing every key.
@@ -26,6 +27,28 @@ fn format_hash(bytes: &[u8]) -> String {
 
 fn format_key(key: &PublicKey) -> String {
     hex::encode(&key.signing[..6])
+}
+
+/// Returns the named keys that a start or a reload has removed or changed since the last generation, as 2 replicas have logged it.
+pub fn list_revoked_keys(configuration: &Configuration) -> BTreeSet<String> {
+    let mut names = BTreeSet::new();
+    for entry in read_audit_log(configuration, 0..Time::MAX).entries {
+        let is_confirmed = entry.only_reporter.is_none() && entry.loops.is_empty();
+        let Some(items) = entry.action.strip_prefix(ACTION_PREFIX).filter(|_| is_confirmed) else { continue };
+        if entry.key == OPERATOR_NAME {
+            names.clear();
+            continue;
+        }
+        for item in items.split("; ") {
+            let subject = item.split_once(": ").map_or(item, |(subject, _)| subject);
+            match subject.split_once("key ") {
+                Some(("added ", name)) => _ = names.remove(name),
+                Some(("removed " | "", name)) => _ = names.insert(name.to_owned()),
+                _ => {}
+            }
+        }
+    }
+    names
 }
 
 impl ConfigurationSummary {
@@ -93,7 +116,7 @@ impl ConfigurationSummary {
             id: hash_state(format!("{:?}", self.0).as_bytes()),
             receipt_id: None,
             key: key.into(),
-            action: format!("change the configuration: {}", items.join("; ")),
+            action: format!("{ACTION_PREFIX}{}", items.join("; ")),
             loops: Vec::new(),
             result: AuditResult::Applied,
         })

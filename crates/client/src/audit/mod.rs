@@ -15,6 +15,7 @@ mod recovery;
 mod repair;
 mod service;
 
+pub use changes::list_revoked_keys;
 pub use device_log::DeviceLog;
 pub use merging::AuditEntry;
 pub(crate) use open_commands::ReceivedCommand;

@@ -105,7 +105,8 @@ impl<'a> Activation<'a> {
         let is_minority = !objecting_views.is_empty() && may_all_be_faulty(configuration, &objecting_views);
         let overrules_all = is_minority && changes_only_operators(configuration, &views);
         for (&view, result) in views.iter().zip(results) {
-            let is_overruled = overrules_all || is_minority && view.node.state.is_some();
+            let is_leaving = view.node.state.is_some() || !configuration.plan.node_ids.contains_key(&view.node.name);
+            let is_overruled = overrules_all || is_minority && is_leaving;
             match result {
                 // The last replica to take a change is alone too, and so is one whose own settings change.
                 Ok(Transition::Restart(cause)) if is_overruled && !allows_restart => {

@@ -76,10 +76,10 @@ pub fn has_other_renames(options: &RevisionOptions, deferred: &Plan, running: &P
     })
 }
 
-/// True if an actuator node already runs `deferred`, and has so given up a loop of `running`. That loop must return tripped.
+/// True if an actuator node may have run `deferred`, and so have given up a loop of `running`. That loop must return tripped.
 pub fn has_removed_loop(deferred: &Plan, running: &Plan, survey: &Survey) -> bool {
     let views = survey.views.iter().filter(|view| view.node.kind == NodeKind::Actuator);
-    let restarted_views = views.filter(|view| view.find_running_generation() > Some(running.generation));
+    let restarted_views = views.filter(|view| view.may_have_run_after(running.generation));
     let node_ids = BTreeSet::from_iter(restarted_views.filter_map(|view| running.node_ids.get(&view.node.name)));
     let devices = running.descriptors.iter().flat_map(|descriptor| &descriptor.shard.devices);
     let devices = devices.filter(|device| device.get_nodes().any(|node_id| node_ids.contains(&node_id)));

@@ -10,6 +10,7 @@ use crate::configuration::stored::AppliedFile;
 use anyhow::{Result, bail, ensure};
 use quorumloop_controller::ParameterValues;
 use quorumloop_wire::WEAK_QUORUM_SIZE;
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 /// Describes each value of the replica's file `text` that `plan` would replace, unless `base` has signed the values of that file.
@@ -59,20 +60,27 @@ pub fn has_reloaded_settings(base_texts: &[&str], text: &str) -> Result<bool> {
 }
 
 /// Refuses a table `[[operator]]` that `base` has signed or the replicas have had, and that 2 replicas have since revoked or changed at a reload.
+/// `list_logged_names` returns the keys that the audit log shows as revoked.
 pub fn check_revoked_keys(
     base_texts: &[&str],
     (base, survey): (&Plan, &Survey),
-    table: &RootTable,
-    source_hash: u64,
+    (table, source_hash): (&RootTable, u64),
+    list_logged_names: impl FnOnce() -> BTreeSet<String>,
 ) -> Result<()> {
+    let logged_names = LazyCell::new(list_logged_names);
     let host_tables = Vec::from_iter(base_texts.iter().filter_map(|text| RootTable::parse_text(text).ok()));
     for operator in &table.operator {
         let hash = operator.compute_hash();
         let is_signed = source_hash == base.source_hash || base.lineage.operator_hashes.contains(&hash);
-        let is_known = is_signed || survey.count_revocations(hash) >= WEAK_QUORUM_SIZE;
         let revoking_count = host_tables.iter().filter(|host_table| !host_table.operator.contains(operator)).count();
+        if revoking_count < WEAK_QUORUM_SIZE {
+            continue;
+        }
+        let is_known = is_signed || survey.count_revocations(hash) >= WEAK_QUORUM_SIZE;
+        // A plan that this release has signed lists all of its keys, and reading the log can take long.
+        let is_logged = || base.lineage.source_digest.is_none() && logged_names.contains(&operator.name);
         ensure!(
-            !is_known || revoking_count < WEAK_QUORUM_SIZE,
+            !is_known && !is_logged(),
             "the key {} has been revoked or changed on the replicas' hosts, and this file would make it valid again. Make the \
              same edit in the file, or pass --supersede",
             operator.name.escape_debug()

@@ -79,6 +79,15 @@ impl Request for HandoverRequest {
     type Response = Option<String>;
 }
 
+/// Has a replica copy what the spares have of the loops without a shard. The response is that of a [`HandoverRequest`].
+#[derive(Serialize, Deserialize)]
+pub struct ArchiveRequest;
+
+impl Request for ArchiveRequest {
+    const NAME: &'static str = "archive";
+    type Response = Option<String>;
+}
+
 /// The response has the node's configuration file from `offset`, and is empty at its end.
 #[derive(Serialize, Deserialize)]
 pub struct DownloadRequest {

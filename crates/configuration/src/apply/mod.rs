@@ -14,11 +14,13 @@ mod leaving;
 mod member_changes;
 mod messages;
 mod options;
+mod removed_loops;
 mod replica_list;
 mod restore;
 mod restored_programs;
 mod revoked_keys;
 mod running;
+mod stored_programs;
 mod summary;
 mod survey;
 
@@ -26,12 +28,13 @@ pub use crate::configuration::revision::RevisionOptions;
 pub use backup::{ARTIFACT_DIRECTORY_NAME, Backup, BackupSummary, create_backup, read_artifact_file};
 pub use catch_up::{fetch_later_file, fetch_lost_file};
 pub use member_changes::{FaultLister, MemberFault, MemberFaults};
-pub use messages::{ChangeAction, ConfigurationStore, HandoverRequest, Transition, hash_file};
+pub use messages::{ArchiveRequest, ChangeAction, ConfigurationStore, HandoverRequest, Transition, hash_file};
 pub use options::{ApplyOptions, ParameterChange, ParameterCheck};
 pub use running::{
     ConfigurationSource, RunningPart, add_running_handler, fetch_confirmed_answer, fetch_running_text,
     read_running_parts,
 };
+pub use stored_programs::StoredProgram;
 
 use crate::configuration::file::RootTable;
 use crate::configuration::members::Replicas;
@@ -43,7 +46,7 @@ use crate::file_edits::replace_text;
 use crate::keys::{OPERATOR_NAME, get_key_path, read_key_file};
 use crate::management::CLIENT_THREAD_COUNT;
 use crate::parallel::map_in_parallel;
-use crate::{Configuration, FileParameters, NodeConfiguration, NodeKind};
+use crate::{Configuration, FileParameters, NodeConfiguration};
 use activation::Activation;
 use anyhow::{Context, Result, bail, ensure};
 use distribution::{distribute_file, report_distribution, sort_views, upload_file};
@@ -57,7 +60,8 @@ use serde::Serialize;
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::Path;
-use survey::{NodeView, Survey, fetch_certificates};
+use stored_programs::SavedStates;
+use survey::{NodeView, Survey};
 
 #[derive(Serialize)]
 pub struct ApplyOutcome {
@@ -101,24 +105,18 @@ fn check_device_nodes(base: &Plan, plan: &Plan) -> Result<()> {
 }
 
 /// Converts each saved state as the replicas will. Returns the number of loops of which no replica has shown one.
-fn check_conversions(configuration: &Configuration, survey: &Survey, operator_key: &SecretKey) -> Result<usize> {
+fn check_conversions(configuration: &Configuration, saved_states: &[SavedStates]) -> Result<usize> {
     let (cluster, layout) = (&configuration.cluster, configuration.cluster.get_layout());
-    let predecessors = Vec::from_iter(cluster.predecessors.iter().filter(|it| !it.layout.has_same_program(&layout)));
-    let mut predecessors_by_loop = BTreeMap::<_, Vec<_>>::new();
-    for predecessor in predecessors {
-        let loops = predecessor.layout.sites.get_names();
-        loops.for_each(|(loop_id, _)| predecessors_by_loop.entry(loop_id).or_default().push(predecessor));
-    }
-    let replicas =
-        survey.views.iter().filter(|view| view.node.kind == NodeKind::Replica && !predecessors_by_loop.is_empty());
+    let mut predecessors_by_loop = stored_programs::group_predecessors(configuration);
+    predecessors_by_loop.retain(|_, predecessors| {
+        predecessors.retain(|it| !it.layout.has_same_program(&layout));
+        !predecessors.is_empty()
+    });
     // By loop: the number of its states, and why those that fail do.
     let (mut results, state) = (BTreeMap::<_, (usize, Vec<_>)>::new(), &mut vec![0; layout.state_size]);
-    for certificates in
-        fetch_certificates(&Vec::from_iter(replicas), cluster.get_loop_id_end(), operator_key).into_iter().flatten()
-    {
-        for (loop_id, bytes) in certificates {
-            let (Some(predecessors), Ok(certificate)) =
-                (predecessors_by_loop.get(&loop_id), Certificate::parse(&bytes))
+    for SavedStates { certificates, .. } in saved_states {
+        for (&loop_id, bytes) in certificates {
+            let (Some(predecessors), Ok(certificate)) = (predecessors_by_loop.get(&loop_id), Certificate::parse(bytes))
             else {
                 continue;
             };
@@ -422,7 +420,8 @@ fn apply_revision(
     let has_replacements = report_replacements(configuration, table, output)?;
     if !options.supersedes && !is_repetition {
         host_edits::check_host_edits(stored_texts, stored_base, &plan, table)?;
-        host_edits::check_revoked_keys(base_texts, (stored_base, survey), table, source_hash)?;
+        let list_logged_names = || options.list_revoked_keys.map(|list| list(configuration)).unwrap_or_default();
+        host_edits::check_revoked_keys(base_texts, (stored_base, survey), (table, source_hash), list_logged_names)?;
     }
 
     let removed_loops = list_examples(summary::list_missing_loops(base, &plan).into_iter());
@@ -433,13 +432,17 @@ fn apply_revision(
     );
     let layout = configuration.cluster.get_layout();
     let has_conversion = |it: &_| !layout.has_same_program(it);
+    let may_convert = configuration.cluster.predecessors.iter().any(|it| has_conversion(&it.layout));
     ensure!(
-        retention.is_none()
-            || backup.is_some()
-            || configuration.cluster.predecessors.iter().any(|it| has_conversion(&it.layout)),
+        retention.is_none() || backup.is_some() || may_convert,
         "--keep needs another controller or period than that of the stored state"
     );
-    let unchecked_count = check_conversions(configuration, survey, operator_key)?;
+    let unadapted_loops = stored_programs::list_unadapted_loops(base, table, configuration);
+    let saved_states = &match backup.is_none() && (may_convert || !unadapted_loops.is_empty()) {
+        true => stored_programs::read_saved_states(configuration, survey, options.base_path.as_deref(), operator_key),
+        false => Vec::new(),
+    };
+    let unchecked_count = check_conversions(configuration, saved_states)?;
     if unchecked_count > 0 {
         writeln!(
             output,
@@ -472,6 +475,10 @@ fn apply_revision(
         former_file: followed_table.filter(|_| backup.is_none()).map(load_parameters),
         has_conversion: has_conversion(&base.descriptors[0].get_layout()),
         retention,
+        is_upgrade: stored_programs::is_upgrade(base, configuration),
+        stored_programs: stored_programs::list_stored_programs(configuration, saved_states),
+        converted_loops: stored_programs::list_converted_loops(configuration),
+        unadapted_loops,
     };
     if let Some(check_parameters) = options.check_parameters.filter(|_| backup.is_none()) {
         let loops = Vec::from_iter(configuration.get_loops().filter(|&loop_id| loop_id < base.next_ids.r#loop));
@@ -540,6 +547,9 @@ fn apply_revision(
         bail!("the change restarts {names}: pass --allow-restart");
     }
 
+    if backup.is_none() {
+        removed_loops::archive_removed_loops(base, &views, &removed_views, output)?;
+    }
     restored_programs::install_artifacts(&restored_artifacts, &configuration.get_directory())?;
     // The file is first, so that a run after a crash sends the same generation.
     replace_text(path, stored_text, &new_text)?;

@@ -1,11 +1,13 @@
 //! What the operator tells `apply` besides the file, and the checks that other crates add.
 
 use super::member_changes::FaultLister;
+use super::stored_programs::StoredProgram;
 use crate::configuration::revision::RevisionOptions;
 use crate::{Configuration, FileParameters};
 use anyhow::Result;
 use quorumloop_controller::Retention;
 use quorumloop_wire::{LoopId, SecretKey};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -20,6 +22,14 @@ pub struct ParameterChange {
     /// The controller or the period changes.
     pub has_conversion: bool,
     pub retention: Option<Retention>,
+    /// The conversion is that of an upgrade, which changes only the build of the controller.
+    pub is_upgrade: bool,
+    /// Has each loop of which a replica has shown its saved state, with the program that a conversion keeps.
+    pub stored_programs: BTreeMap<LoopId, Option<StoredProgram>>,
+    /// The loops whose programs this conversion or an earlier one may keep.
+    pub converted_loops: BTreeSet<LoopId>,
+    /// The loops that get edited parameters without `adapt_state`, unless they have run since the last conversion or restore.
+    pub unadapted_loops: BTreeSet<LoopId>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -47,6 +57,8 @@ pub struct ApplyOptions {
     pub list_member_faults: Option<FaultLister>,
     /// Fails if running loops would refuse the file's parameters. The client crate depends on this one.
     pub check_parameters: Option<ParameterCheck>,
+    /// Reads from the audit log which named keys the hosts have revoked. Release 0.5.0 has recorded that nowhere else.
+    pub list_revoked_keys: Option<fn(&Configuration) -> BTreeSet<String>>,
     /// Validates the tables of the gateways, whose crates depend on this one.
     pub check_gateways: Option<GatewayCheck>,
 }

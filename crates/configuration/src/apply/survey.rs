@@ -110,6 +110,14 @@ impl<'a> NodeView<'a> {
         self.report.as_ref()?.running_generation
     }
 
+    /// True unless the node shows that it has run no later generation than `generation`. A stopped one may have run any that it has.
+    pub fn may_have_run_after(&self, generation: u32) -> bool {
+        match self.is_running {
+            true => self.find_running_generation() > Some(generation),
+            false => self.report.as_ref().is_none_or(|report| report.generation > generation),
+        }
+    }
+
     /// A running replica's file is that of the survey.
     pub fn download_file(&self) -> Result<AppliedFile> {
         if !self.is_running {

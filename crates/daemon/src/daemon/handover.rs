@@ -1,25 +1,30 @@
 //! Has an incoming member copy what its peers keep besides the states: the artifacts, the audit log and the history.
+//! A member copies the last two of removed shards in the same way, before their replicas leave.
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use quorumloop_client::{ReplicaServices, ServiceContext};
-use quorumloop_configuration::apply::HandoverRequest;
+use quorumloop_configuration::NodeKind;
+use quorumloop_configuration::apply::{ArchiveRequest, HandoverRequest};
 use quorumloop_configuration::management::Handlers;
 use quorumloop_engine::Shard;
 use quorumloop_history::History;
-use quorumloop_wire::{NodeId, ShardId};
+use quorumloop_wire::{NodeId, ShardId, WEAK_QUORUM_SIZE};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::mpsc::channel;
+use std::sync::mpsc::{Sender, channel};
 use std::time::Duration;
 
 /// For the requests about the other shards of the same generation.
 const BATCHING_DELAY: Duration = Duration::from_millis(50);
 
+/// The shard whose data is copied, or `None` for the loops without a shard.
+type Subject = Option<ShardId>;
+
 #[derive(Clone, Default)]
 struct Progress {
-    /// Of the replacement.
-    member_generation: u32,
+    /// Of the replacement, or of the configuration for the loops without a shard.
+    generation: u32,
     /// What the thread is doing, or why it has stopped; `None` once it has all.
     task: Option<String>,
     has_failed: bool,
@@ -34,13 +39,15 @@ struct Handover {
     context: ServiceContext,
     services: ReplicaServices,
     history: Arc<History>,
-    progress: Mutex<BTreeMap<ShardId, Progress>>,
+    progress: Mutex<BTreeMap<Subject, Progress>>,
 }
 
 impl Handover {
+    /// Without `shards`, it updates the progress of the loops without a shard.
     fn update_progress(&self, shards: &[&Shard], update: impl Fn(&mut Progress)) {
         let mut progress = self.progress.lock();
-        shards.iter().for_each(|shard| update(progress.entry(shard.id).or_default()));
+        let subjects = shards.iter().map(|shard| Some(shard.id)).chain(shards.is_empty().then_some(None));
+        subjects.for_each(|subject| update(progress.entry(subject).or_default()));
     }
 
     fn copy_data(&self, shards: &[&Shard], peers: &[NodeId]) -> Result<()> {
@@ -68,54 +75,78 @@ impl Handover {
         self.history.copy_samples(loops, peers, note_progress).context("cannot copy the history")
     }
 
+    fn finish_progress(&self, shards: &[&Shard], result: Result<()>) {
+        let failure = result.err().map(|error| format!("{error:#}"));
+        self.update_progress(shards, |it| (it.has_failed, it.task) = (failure.is_some(), failure.clone()));
+    }
+
     /// Shards with the same former members are copied together.
-    fn copy_shards(&self, shard_ids: &BTreeSet<ShardId>) {
+    fn copy_subjects(&self, subjects: &BTreeSet<Subject>) {
         let (configuration, node_id) = ((self.context.read_configuration)(), (self.context.read_node)().get_id());
         let mut shards_by_peers = BTreeMap::<_, Vec<_>>::new();
-        for shard in configuration.cluster.shards.iter().filter(|shard| shard_ids.contains(&shard.id)) {
+        for shard in configuration.cluster.shards.iter().filter(|shard| subjects.contains(&Some(shard.id))) {
             let Some(mut peers) = shard.find_former_members() else { continue };
             peers.retain(|&peer| peer != node_id && !configuration.get_node(peer).is_lost());
             peers.sort_unstable();
             shards_by_peers.entry(peers).or_default().push(shard);
         }
         for (peers, shards) in &shards_by_peers {
-            let failure = self.copy_data(shards, peers).err().map(|error| format!("{error:#}"));
-            self.update_progress(shards, |it| (it.has_failed, it.task) = (failure.is_some(), failure.clone()));
+            self.finish_progress(shards, self.copy_data(shards, peers));
         }
+        if subjects.contains(&None) {
+            let replicas = configuration.nodes.iter().filter(|node| node.kind == NodeKind::Replica && !node.is_lost());
+            let spares = replicas.filter(|node| configuration.cluster.get_shards_of(node.id).next().is_none());
+            let running_spares = spares.filter(|node| configuration.fetch_stored_generation(node).is_ok());
+            let peers = Vec::from_iter(running_spares.map(|node| node.id));
+            // What only one replica has is unconfirmed.
+            self.finish_progress(
+                &[],
+                if peers.len() < WEAK_QUORUM_SIZE { Ok(()) } else { self.copy_data(&[], &peers) },
+            );
+        }
+    }
+
+    /// Returns the task of the copy for `generation`. The first call starts that copy, as does one after a failure.
+    fn poll_copy(&self, subject: Subject, generation: u32, sender: &Sender<Subject>) -> Result<Option<String>> {
+        let mut all_progress = self.progress.lock();
+        let progress = all_progress.entry(subject).or_default();
+        let is_new = progress.generation != generation;
+        if is_new {
+            let task = Some("copies the artifacts and the audit log".into());
+            *progress = Progress { generation, task, ..Progress::default() };
+        }
+        if std::mem::take(&mut progress.has_failed) || is_new {
+            sender.send(subject)?;
+        }
+        Ok(progress.task.clone())
     }
 }
 
-/// The first request for a shard starts its copy, as does one after a failure. A restart repeats it.
+/// A restart repeats each copy.
 pub fn start_service(
     handlers: &mut Handlers,
     context: ServiceContext,
     services: ReplicaServices,
     history: Arc<History>,
 ) -> std::io::Result<()> {
-    let (handover, (sender, shard_ids)) =
+    let (handover, (sender, subjects)) =
         (Arc::new(Handover { context, services, history, progress: Mutex::default() }), channel());
     let copier = handover.clone();
     quorumloop_node::spawn_service_thread("handover", move || {
-        for shard_id in &shard_ids {
+        for subject in &subjects {
             std::thread::sleep(BATCHING_DELAY);
-            copier.copy_shards(&shard_ids.try_iter().chain([shard_id]).collect());
+            copier.copy_subjects(&subjects.try_iter().chain([subject]).collect());
         }
     })?;
+    let (archiver, archive_sender) = (handover.clone(), sender.clone());
+    handlers.add_handler(move |ArchiveRequest| {
+        archiver.poll_copy(None, (archiver.context.read_configuration)().plan.generation, &archive_sender)
+    });
     handlers.add_handler(move |HandoverRequest(shard_id)| {
         let node = (handover.context.read_node)();
         let shard = node.get_shards().find(|it| it.id == shard_id && it.find_incoming() == Some(node.get_id()));
         let member_generation = shard.with_context(|| format!("it does not join shard {shard_id}"))?.member_generation;
-        let mut all_progress = handover.progress.lock();
-        let progress = all_progress.entry(shard_id).or_default();
-        let is_new = progress.member_generation != member_generation;
-        if is_new {
-            let task = Some("copies the artifacts and the audit log".into());
-            *progress = Progress { member_generation, task, ..Progress::default() };
-        }
-        if std::mem::take(&mut progress.has_failed) || is_new {
-            sender.send(shard_id)?;
-        }
-        Ok(progress.task.clone())
+        handover.poll_copy(Some(shard_id), member_generation, &sender)
     });
     Ok(())
 }
