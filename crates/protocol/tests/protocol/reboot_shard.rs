@@ -142,9 +142,9 @@ impl Process {
         }
     }
 
-    fn apply_rules(&mut self, job: &mut StepJob) {
+    fn apply_rules(&mut self, job: &mut StepJob, may_sign: bool) {
         let mut checkpoints = Vec::new();
-        self.replica.take_unsigned_checkpoints(|checkpoint| checkpoints.push(checkpoint));
+        self.replica.take_unsigned_checkpoints(|checkpoint| checkpoints.extend(may_sign.then_some(checkpoint)));
         for checkpoint in checkpoints {
             _ = self.replica.store_signature(self.index, checkpoint, &PROOF);
             self.outbox.packets.push((ReplicaSet::ALL, Packet::Signature(checkpoint)));
@@ -184,6 +184,8 @@ pub struct Shard {
     pub hung_disks: ReplicaSet,
     /// No peer gets the signatures of these.
     pub withholding_replicas: ReplicaSet,
+    /// These sign no checkpoint and no `RESET`.
+    pub refusing_replicas: ReplicaSet,
     versions: Versions,
     command_count: u32,
     /// The readings of the next frames.
@@ -228,6 +230,11 @@ impl Shard {
         self.processes[index].as_ref().unwrap().outbox.conflicting_peers
     }
 
+    /// Returns the steps that have led to the state of replica `index`.
+    pub fn count_steps(&self, index: usize) -> u32 {
+        u32::from_le_bytes(*self.processes[index].as_ref().unwrap().replica.get_state(0).last_chunk().unwrap())
+    }
+
     fn run_hop(&mut self, job: &mut StepJob) {
         self.elapsed += TIMING.delay_bound_ns;
         let take_packets = |process: &mut Process| std::mem::take(&mut process.outbox.packets);
@@ -252,7 +259,7 @@ impl Shard {
                 process.replica.store_frame(&Sample { loop_id: 0, period, source: 0, values }).unwrap();
             }
             packets.iter().for_each(|&(sender, packet)| process.store_packet(sender, packet));
-            process.apply_rules(job);
+            process.apply_rules(job, !self.refusing_replicas.contains(index));
             if !self.hung_disks.contains(index) {
                 process.write_disk(wall, &mut self.disks[index]);
             }

@@ -1,9 +1,11 @@
 //! Power losses and boots with wrong clocks, beside a replica whose disk is old, empty, or of an abandoned timeline.
 
-use crate::fixture::TIMING;
+use crate::fixture::{EPOCH, Node, TIMING, create_checkpoint};
 use crate::reboot_shard::{Disk, Shard};
 use quorumloop_protocol::LINEAGE_LENGTH_MAX;
-use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet, Time};
+use quorumloop_wire::{
+    Body, CheckpointId, EpochProposal, Period, REPLICA_COUNT, ReplicaSet, Report, SlotId, Status, Time,
+};
 
 const SECOND: Time = 1_000_000_000;
 const HOUR: Time = 3600 * SECOND;
@@ -98,9 +100,52 @@ fn an_epoch_that_one_replica_has_saved_blocks_no_start_beside_a_silent_replica_o
         shard.cut_power(SECOND);
         shard.hung_disks = (0..3).collect();
         start_replicas(&mut shard, 0..REPLICA_COUNT, 0);
+        shard.run_periods(20);
         shard.cut_power(SECOND);
-        shard.withholding_replicas = ReplicaSet::from_replica(0);
+        shard.refusing_replicas = ReplicaSet::from_replica(0);
         start_replicas(&mut shard, indexes, 0);
+    }
+}
+
+#[test]
+fn three_replicas_keep_their_steps_beside_an_abandoned_state_with_the_same_commands() {
+    let mut shard = start_shard();
+    abandon_timeline(&mut shard, STALE_REPLICA, HOUR, 0, true);
+    shard.run_periods(520);
+    shard.cut_power(3 * SECOND);
+    start_replicas(&mut shard, 0..REPLICA_COUNT, 0);
+    assert!(shard.count_steps(0) > 500, "step_count={}", shard.count_steps(0));
+}
+
+#[test]
+fn a_lagging_replica_takes_a_later_epoch_that_continues_the_state_of_another_peer() {
+    let mut shard = start_shard();
+    shard.hung_disks = ReplicaSet::from_replica(0);
+    assert!(shard.dispatch_commands(LINEAGE_LENGTH_MAX));
+    shard.cut_power(3 * SECOND);
+    shard.hung_disks = (0..3).collect();
+    start_replicas(&mut shard, 0..REPLICA_COUNT, 0);
+    shard.run_periods(20);
+    shard.cut_power(3 * SECOND);
+    start_replicas(&mut shard, [0, 2, 3], 0);
+}
+
+#[test]
+fn without_an_offer_a_replica_follows_to_a_later_epoch_only_if_two_peers_hold_it() {
+    let (base, state_digest) = (CheckpointId { epoch: EPOCH + 50, slot: 0 }, create_checkpoint(7).state_digest);
+    for (second_id, expected) in [(base, Some(state_digest)), (CheckpointId::default(), None)] {
+        let mut node = Node::start_at(0, EPOCH + 100, 0);
+        for period in EPOCH + 100..EPOCH + 100 + RESUMPTION_PERIODS {
+            node.set_time(period, 0);
+            for (peer, certified) in [(1, base), (2, second_id)] {
+                let (status, proposal) = (Status::UNKNOWN, Some(EpochProposal { base, state_digest }));
+                let report =
+                    Report { status, is_voting: false, certified, proposal, checkpoints: &[], tags: &[], period };
+                node.receive_named_message(&[peer], SlotId::default(), Body::Report(report));
+            }
+            node.apply_rules();
+        }
+        assert_eq!(node.take_unsigned_checkpoint().map(|reset| reset.state_digest), expected);
     }
 }
 
@@ -124,6 +169,7 @@ fn run_campaign(seed: u64) {
         shard.disks[faulty] = random.choice(disks).unwrap().clone();
         old_disk = if random.bool() { intact_disk } else { old_disk };
         shard.withholding_replicas = ReplicaSet::from_iter((random.u8(..4) == 0).then_some(faulty));
+        shard.refusing_replicas = shard.withholding_replicas.iter().filter(|_| random.bool()).collect();
         let wrong_error = random.choice([-HOUR, -3 * SECOND, SECOND / 2, 30 * SECOND, HOUR]).unwrap();
         let errors = [0, wrong_error, wrong_error + random.i64(0..SECOND)];
         let errors = &errors[random.usize(..2)..random.usize(2..=3)];
