@@ -138,6 +138,8 @@ impl Isolation {
     /// Like [`execute_batch`], but returns only when each step has finished or has used `timeout`.
     pub fn finish_batch(&self, function: Function, timeout: i64, steps: &mut [Step]) {
         let pool = lock_mutex(&self.pools).pop().unwrap_or_default();
+        // The signal of a miss must not wait, and the declared safe values will do.
+        lock_mutex(&pool).has_fallback = function == Function::SafeSetpoints && timeout == QUERY_TIMEOUT;
         let limits = StepLimits {
             time_slice: timeout / 16,
             batch_duration: i64::MAX,

@@ -49,6 +49,11 @@ pub struct Pool {
     spares: VecDeque<Spare>,
     /// A step that has timed out, and goes on in case it computes a table for later steps.
     pub initializing: Option<Execution>,
+    /// The present caller has a deadline and a fallback, so it waits for no zygote, and only briefly for a fork.
+    pub has_fallback: bool,
+    has_had_process: bool,
+    /// When the wait for the oldest spare began.
+    awaited_since: Option<i64>,
 }
 
 impl Pool {
@@ -76,9 +81,13 @@ impl Pool {
         true
     }
 
+    fn may_wait(&self) -> bool {
+        !(self.has_fallback && self.has_had_process)
+    }
+
     fn request_spares(&mut self, factory: &ProcessFactory) -> io::Result<()> {
         while self.spares.len() < SPARE_COUNT {
-            self.spares.push_back(Spare::request_from(factory)?);
+            self.spares.push_back(Spare::request_from(factory, self.may_wait())?);
         }
         Ok(())
     }
@@ -89,13 +98,19 @@ impl Pool {
         let mut result = Ok(None);
         // The spares may have been killed, so the last attempt is a new one.
         for _ in 0..=SPARE_COUNT {
-            let spare = self.spares.pop_front().map_or_else(|| Spare::request_from(factory), Ok)?;
-            if !spare.wait_for_start(timeout) {
+            let spare = self.spares.pop_front().map_or_else(|| Spare::request_from(factory, self.may_wait()), Ok)?;
+            let now = read_monotonic_time();
+            // A stopped zygote costs this time once, and not in each call.
+            let remaining_time = *self.awaited_since.get_or_insert(now) + BLOCKED_STEP_MARGIN - now;
+            let is_last_wait = !self.may_wait() && remaining_time <= timeout;
+            if !spare.wait_for_start(if is_last_wait { remaining_time.max(0) } else { timeout }) {
                 self.spares.push_front(spare);
-                return Ok(None);
+                return if is_last_wait { Err(io::ErrorKind::TimedOut.into()) } else { Ok(None) };
             }
+            self.awaited_since = None;
             result = spare.into_process().map(Some);
             if result.is_ok() {
+                self.has_had_process = true;
                 break;
             }
         }

@@ -71,9 +71,12 @@ fn wait_for_message(socket: &OwnedFd, timeout: i64) -> bool {
 }
 
 impl Spare {
-    pub fn request_from(factory: &ProcessFactory) -> io::Result<Self> {
+    /// Unless it `may_wait`, it fails if the zygote must be replaced first.
+    pub fn request_from(factory: &ProcessFactory, may_wait: bool) -> io::Result<Self> {
         let ((socket, child_socket), file) = (create_socket_pair()?, Exchange::create_file()?);
-        factory.request_process(child_socket.as_fd(), file.as_fd())?;
+        let request_process =
+            if may_wait { ProcessFactory::request_process } else { ProcessFactory::request_process_at_once };
+        request_process(factory, child_socket.as_fd(), file.as_fd())?;
         Ok(Self { socket, file })
     }
 

@@ -42,17 +42,18 @@ pub fn count_threads(pid: Pid) -> usize {
 }
 
 /// Creates the step processes of one controller.
+#[derive(Clone)]
 pub struct ProcessFactory {
     pub law: Arc<ControlLaw>,
     /// The period of the warm-up, and of all steps in these processes.
     pub period_ns: i64,
     warms_up: bool,
-    zygote: Mutex<Option<Zygote>>,
+    zygote: Arc<Mutex<Option<Zygote>>>,
 }
 
 impl ProcessFactory {
     pub fn new(law: Arc<ControlLaw>, period_ns: i64, warms_up: bool) -> Self {
-        Self { law, period_ns, warms_up, zygote: Mutex::default() }
+        Self { law, period_ns, warms_up, zygote: Arc::default() }
     }
 
     pub fn start_zygote(&self) -> io::Result<()> {
@@ -76,6 +77,21 @@ impl ProcessFactory {
             }
             Some(result) => Ok(result?),
         }
+    }
+
+    /// As [`Self::request_process`], but fails while another thread replaces a zygote that was killed. That repeats the warm-up,
+    /// which can take seconds.
+    pub fn request_process_at_once(&self, socket: BorrowedFd, file: BorrowedFd) -> io::Result<()> {
+        let mut zygote = self.zygote.try_lock().map_err(|_| io::ErrorKind::WouldBlock)?;
+        let result =
+            zygote.as_ref().map_or(Err(rustix::io::Errno::PIPE), |it| send_request(&it.socket, [socket, file]));
+        if let Err(rustix::io::Errno::PIPE | rustix::io::Errno::CONNRESET) = result {
+            let (factory, former) = (self.clone(), zygote.take());
+            std::thread::Builder::new()
+                .name("zygote-start".into())
+                .spawn(move || (drop(former), factory.start_zygote()))?;
+        }
+        Ok(result?)
     }
 }
 

@@ -193,7 +193,7 @@ impl Program {
         }
     }
 
-    /// Starts the step processes in which `worker_count` workers convert or adapt states for this program.
+    /// Starts the step processes in which `worker_count` workers convert or adapt states for this program, or compute its safe setpoints.
     pub fn prepare_switches(&self, worker_count: usize) -> io::Result<()> {
         self.isolation.start_pools(if self.is_isolated() { worker_count } else { 0 })
     }

@@ -4,6 +4,7 @@ use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
 
 use quorumloop_controller::*;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::c_library::load_source;
 use crate::c_linking::create_source;
@@ -61,6 +62,39 @@ fn a_failed_query_is_repeated_once_its_cause_has_passed() {
         drop(marker);
         let mut attempts = (0..600).inspect(|_| std::thread::sleep(Duration::from_millis(20)));
         assert!(attempts.any(|_| call_queries() == (0.5, true)), "{failure}");
+    }
+}
+
+#[test]
+fn the_safe_setpoints_wait_for_no_stopped_or_replaced_zygote() {
+    for signal in [Signal::STOP, Signal::KILL] {
+        // The argument 7 returns the zygote's id, and 8 ends the process. A warm-up lasts while the file exists.
+        let directory = tempfile::tempdir().unwrap();
+        let marker = directory.path().join("marker");
+        let functions = "#include <unistd.h>
+            static void hold(float *held) { if (*held == 8) _exit(1); if (*held == 7) *held = getppid(); }";
+        let source = create_source(functions, &format!("while (access({marker:?}, F_OK) == 0) usleep(1000);"));
+        let program = load_source(&source.replace(".step = step,", ".step = step, .write_safe_setpoints = hold,"));
+        let program = program.unwrap().program;
+        let compute_setpoint = |value| {
+            let mut held = [value];
+            program.write_safe_setpoints(&mut held);
+            held[0]
+        };
+        let list_attempts = || (0..1500).inspect(|_| std::thread::sleep(Duration::from_millis(20)));
+        let zygote = list_attempts().find_map(|_| Pid::from_raw(compute_setpoint(7.0) as i32)).unwrap();
+        std::fs::write(&marker, "").unwrap();
+        kill_process(zygote, signal).unwrap();
+        let started_at = std::time::Instant::now();
+        // Spares may be left, and each of these uses some up.
+        let values = [8.0, 8.0, 0.5].map(compute_setpoint);
+        let duration = started_at.elapsed();
+        std::fs::remove_file(&marker).unwrap();
+        if signal == Signal::STOP {
+            kill_process(zygote, Signal::CONT).unwrap();
+        }
+        assert!(values == [0.0; 3] && duration < Duration::from_secs(4), "{signal:?}: {values:?} after {duration:?}");
+        assert!(list_attempts().any(|_| compute_setpoint(0.25) == 0.25), "{signal:?}");
     }
 }
 

@@ -99,6 +99,8 @@ impl<'a> Role<'a> {
             }
             Self::Actuator(create_device, devices) => {
                 let mut take_device = create_devices(&node, create_device)?;
+                // The first miss must not wait for a fork.
+                node.cluster.program.prepare_switches(node.worker_count)?;
                 let clock = host.read_clock();
                 devices.replace_cluster(node.cluster.clone(), node.cluster.settings.timing.get_period(clock.now));
                 create_actuator_workers(node, clock, |id| devices.wrap_device(id, take_device(id)))
