@@ -3,6 +3,7 @@
 mod actuation;
 mod device;
 mod loop_locks;
+mod removed_shards;
 mod state;
 mod visit;
 
@@ -87,7 +88,8 @@ pub fn create_actuator_workers(
     let loops: Arc<[_]> = node.share_parts(loops).into();
     let shared: Arc<[_]> =
         node.share_parts(node.get_new_shards().map(|shard| SharedLane::new(&node, shard, clock))).into();
-    create_workers(node, lanes, |node| ActuatorService {
+    let removed = Vec::from_iter(node.runtimes.list_removed_parts());
+    let workers = create_workers(node, lanes, |node| ActuatorService {
         loops: loops.clone(),
         shared: shared.clone(),
         verifier: VoteVerifier::new(),
@@ -95,7 +97,8 @@ pub fn create_actuator_workers(
         last_link_index: 0,
         clock_outbox: ClockOutbox::new(),
         actuation: Actuation::new(node),
-    })
+    });
+    workers.into_iter().map(|worker| removed_shards::wrap_worker(worker, &removed)).collect()
 }
 
 impl ActuatorService {

@@ -11,6 +11,8 @@ use std::sync::{Arc, Mutex, PoisonError, Weak};
 pub struct ShardRuntimes {
     inherited_ids: BTreeSet<ShardId>,
     parts: Mutex<BTreeMap<(ShardId, TypeId), Weak<dyn Any + Send + Sync>>>,
+    /// Those of the predecessor's shards that this node lacks.
+    removed_parts: Vec<Weak<dyn Any + Send + Sync>>,
     /// See [`Node::finish_succession`](crate::Node::finish_succession).
     has_former_workers: AtomicBool,
 }
@@ -19,8 +21,9 @@ impl ShardRuntimes {
     pub(crate) fn create_successor(&self, inherited_ids: impl IntoIterator<Item = ShardId>) -> Self {
         let inherited_ids = BTreeSet::from_iter(inherited_ids);
         let mut parts = self.parts.lock().unwrap_or_else(PoisonError::into_inner).clone();
-        parts.retain(|(shard_id, _), _| inherited_ids.contains(shard_id));
-        Self { inherited_ids, parts: parts.into(), has_former_workers: true.into() }
+        let removed = parts.extract_if(.., |(shard_id, _), _| !inherited_ids.contains(shard_id));
+        let removed_parts = removed.map(|(_, part)| part).collect();
+        Self { inherited_ids, parts: parts.into(), removed_parts, has_former_workers: true.into() }
     }
 
     /// True while the workers of the node's predecessor may still run.
@@ -30,6 +33,11 @@ impl ShardRuntimes {
 
     pub(crate) fn note_retirement(&self) {
         self.has_former_workers.store(false, SeqCst);
+    }
+
+    /// Lists the parts of this type that only the predecessor's workers have.
+    pub(crate) fn list_removed_parts<Part: Send + Sync + 'static>(&self) -> impl Iterator<Item = Weak<Part>> {
+        self.removed_parts.iter().filter_map(|part| Some(Arc::downgrade(&part.upgrade()?.downcast().ok()?)))
     }
 
     pub fn is_inherited(&self, shard_id: ShardId) -> bool {

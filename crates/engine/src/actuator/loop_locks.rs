@@ -73,6 +73,10 @@ impl<Loop, View> LoopLocks<Loop, View> {
         }
     }
 
+    pub fn get_loop_count(&self) -> usize {
+        self.loops.len()
+    }
+
     /// Call after taking the lane's lock, with the monotonic time.
     #[inline]
     pub fn start_holding(&self, now: Time) {

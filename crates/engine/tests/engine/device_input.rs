@@ -331,6 +331,23 @@ fn the_worker_that_releases_the_device_of_a_removed_loop_signals_a_miss() {
 }
 
 #[test]
+fn a_worker_signals_a_miss_to_the_devices_of_a_shard_that_is_removed_as_a_whole() {
+    let Cluster { id, program, public_keys, .. } = Cluster::clone(&create_cluster(1));
+    let shards = place_loops(4, 2, 1, &[0, 1, 2, 3], &vec![SENSORS; program.get_description().sources.len()], ACTUATOR);
+    let [cluster, reduced] = [&shards[..], &shards[..1]].map(|shards| {
+        Cluster::new(id, program.clone(), TIMING, ExecutionMode::Eager, 8, shards.into(), public_keys.clone()).unwrap()
+    });
+    let (cluster, calls) = (Arc::new(cluster), Arc::new(Mutex::new(Vec::new())));
+    let (host, node) = (&mut QueueHost::new(&cluster, ACTUATOR), create_node(&cluster, ACTUATOR));
+    let create_device = |_| Box::new(CallRecorder(calls.clone())) as _;
+    let _workers = create_actuator_workers(node.clone(), host.read_clock(), create_device);
+    let successor = node.create_successor(&reduced, &SecretKey([ACTUATOR as u8; 32]), 2).unwrap();
+    let worker = &mut *create_actuator_workers(successor, host.read_clock(), create_device).remove(0);
+    host.poll_until_idle(worker, TIMING.get_tick(FIRST_PERIOD));
+    assert!(matches!(calls.lock().unwrap()[..], [DeviceCall::Miss(..), DeviceCall::Miss(..)]));
+}
+
+#[test]
 fn an_actuator_serves_correct_replicas_before_the_flood_of_a_faulty_one() {
     const LOOP_COUNT: usize = 50;
     const PERIOD_COUNT: usize = 20;
