@@ -191,6 +191,8 @@ impl<'a> Intake<'a> {
         let (cluster, loop_id) = (&self.node.cluster, submission.loop_id);
         self.check_loop(submission).map_err(|error| create_refusal(&error, false))?;
         self.validate_command(submission, command).map_err(|error| create_refusal(&error, true))?;
+        let status = self.node.command_mailbox.read_status(loop_id);
+        let has_reached_base = status.is_some_and(|status| status.certified.has_reached_base(command));
         let program = &*self.select_program(loop_id, command).map_err(|error| create_refusal(&error, false))?;
         program
             .validate_submission(loop_id, command)
@@ -198,6 +200,12 @@ impl<'a> Intake<'a> {
         let mut latching_flags = [false; 2];
         for (is_latching, target) in latching_flags.iter_mut().zip(command.list_targets()) {
             *is_latching = program.is_latching_command(&target.values);
+        }
+        // The sender's state may have another controller, and the step trusts the flags unless a switch has followed that state.
+        let may_latch = latching_flags.contains(&true) || command.list_targets().any(|target| target.is_latching);
+        if may_latch && !has_reached_base {
+            let reason = anyhow!("this replica lacks the sender's state, so it cannot tell whether the values latch");
+            return Err(create_refusal(&reason, false));
         }
         if command.list_targets().zip(latching_flags).any(|(target, is_latching)| target.is_latching != is_latching) {
             let reason = "the frame and the controller differ in which values latch".into();

@@ -170,6 +170,11 @@ impl CommandState {
         id
     }
 
+    /// True if this state or, as far as the receipts reach back, an earlier one has had `version`.
+    pub fn has_had_version(&self, version: u64) -> bool {
+        self.list_versions().any(|other| other == version)
+    }
+
     /// True if the receipts show that no switch has followed `version`.
     pub(super) fn has_kept_program_since(&self, version: u64) -> bool {
         let index = self.list_versions().position(|other| other == version);
@@ -285,7 +290,7 @@ impl CommandState {
                 Verdict::Open
             }
             Some(base) if is_trip && self.trip_count == base.trip_count => Verdict::Lapsed,
-            Some(base) if !self.list_versions().any(|version| version == base.version) => Verdict::Unknown,
+            Some(base) if !self.has_had_version(base.version) => Verdict::Unknown,
             Some(base) if is_trip && self.trip_count > base.trip_count => Verdict::Conflict,
             Some(base) if !is_trip && self.get_base().version != base.version => Verdict::Conflict,
             Some(base) if !is_trip && self.epoch > base.epoch => Verdict::Lapsed,

@@ -31,6 +31,12 @@ impl CommandSnapshot {
         CommandState::decode(&self.bytes)
     }
 
+    /// True unless the sender of `command` may have read a later state. It signs before the command's first period.
+    pub fn has_reached_base(&self, command: &Command) -> bool {
+        let has_base = |commands: CommandState| command.base.is_some_and(|base| commands.has_had_version(base.version));
+        self.decode_commands().is_some_and(|commands| self.period >= *command.periods.start() || has_base(commands))
+    }
+
     pub(super) fn copy_state(&mut self, program: &Program, period: Period, is_epoch_start: bool, state: &[u8]) {
         (self.period, self.time, self.is_epoch_start) = (period, program.get_loop_time(state), is_epoch_start);
         program.get_command_bytes(state).clone_into(&mut self.bytes);
