@@ -193,6 +193,26 @@ fn is_withheld_for_names(part: &RunningPart, report: &DispatchReport) -> bool {
     part.configuration.has_unconfirmed_names && is_unsent && report.clocks.describe_outdated_file().is_some()
 }
 
+/// A trip that only 2 replicas have reported may lack the others because the file has wrong addresses for them.
+fn repeat_at_running_addresses(
+    configuration: &Configuration,
+    loops: &[LoopId],
+    report: &mut DispatchReport,
+    send_to_loops: impl Fn(&Configuration, &[LoopId]) -> Result<DispatchReport>,
+) {
+    let results = loops.iter().zip(&mut report.results);
+    let (unsaved_loops, results): (Vec<_>, Vec<_>) =
+        results.filter(|(_, result)| matches!(result.outcome, Outcome::Unsaved { .. })).unzip();
+    if unsaved_loops.is_empty() {
+        return;
+    }
+    let running = configuration.fetch_running_addresses(&unsaved_loops);
+    let Some(Ok(repeated)) = running.map(|running| send_to_loops(&running, &unsaved_loops)) else { return };
+    for (result, repeated) in results.into_iter().zip(repeated.results).filter(|(_, it)| it.outcome.is_confirmed()) {
+        *result = repeated;
+    }
+}
+
 impl RequestArguments {
     /// Sends the result of `create_request` to each addressed loop, prints the outcomes, and returns the exit status.
     pub fn send_request(
@@ -205,8 +225,15 @@ impl RequestArguments {
             |configuration: &_, key: &_, loops: &[LoopId], request: &Request, issued_at: Option<Time>| {
                 // A reset must not end a trip that comes while the configuration is being compared.
                 let issued_at = issued_at.or((*request == Request::Reset).then_some(started_at));
-                let requests = loops.iter().map(|&id| (id, request.clone())).collect();
-                dispatch_delayed_commands(configuration, key, requests, issued_at)
+                let send_to_loops = |configuration: &_, loops: &[LoopId]| {
+                    let requests = loops.iter().map(|&id| (id, request.clone())).collect();
+                    dispatch_delayed_commands(configuration, key, requests, issued_at)
+                };
+                let mut report = send_to_loops(configuration, loops)?;
+                if *request == Request::Trip {
+                    repeat_at_running_addresses(configuration, loops, &mut report, send_to_loops);
+                }
+                Ok(report)
             };
         if let Some(directory) = &self.fleet {
             return self.send_to_fleet(directory, registry, |recipient| {

@@ -49,6 +49,30 @@ impl TimedSite {
 }
 
 #[test]
+fn a_schedule_does_not_wait_for_the_replicas_of_another_site() {
+    let mut site = crate::trip_delivery::start_separate_sites();
+    let load_schedule = |site: &Site, hour_count| {
+        let time = format_timestamp(read_whole_seconds() + hour_count * HOUR);
+        fs::write(
+            site.get_path("schedule.csv"),
+            format!("time,active_power_kw,reactive_power_kvar,mode\n{time},5,0,1"),
+        )
+        .unwrap();
+        let output = site.create_command("schedule load schedule.csv --all --json").output().unwrap();
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()["loops"].take()
+    };
+    site.stop_node("replica7", Signal::KILL);
+    let loops = load_schedule(&site, 1);
+    let periods = [0, 1].map(|index| loops[index]["period"].as_i64().unwrap());
+    // The second site waits for 10 s.
+    assert!(periods[0] + 2 * SECOND / PERIOD_NS < periods[1], "{loops}");
+
+    ["replica5", "replica6"].into_iter().for_each(|name| site.stop_node(name, Signal::KILL));
+    let loops = load_schedule(&site, 2);
+    assert_eq!([&loops[0]["outcome"], &loops[1]["outcome"]], ["in_effect", "unreachable"], "{loops}");
+}
+
+#[test]
 fn a_site_follows_each_row_from_its_period_through_an_empty_disk_and_a_power_loss() {
     let mut site = TimedSite::start(0, true);
     let start = read_whole_seconds() + 3 * SECOND;

@@ -1,6 +1,7 @@
 //! A trip reaches the loop that has its name, whatever the operator's file has become.
 
 use crate::changes::HOST_FILE;
+use crate::commands::{RUN, TRIP, format_dispatch};
 use crate::{NODE_NAMES, Site, wait_until};
 use rustix::process::Signal;
 use serde_json::json;
@@ -106,9 +107,10 @@ fn no_edit_before_the_first_apply_blocks_a_trip() {
     }
 }
 
-#[test]
-fn a_trip_reaches_both_sites_while_only_one_runs_a_deferred_period() {
-    const SECOND_NODES: [&str; 6] = ["actuator1", "sensor1", "replica4", "replica5", "replica6", "replica7"];
+const SECOND_NODES: [&str; 6] = ["actuator1", "sensor1", "replica4", "replica5", "replica6", "replica7"];
+
+/// Each of the two sites has replicas of its own.
+pub(crate) fn start_separate_sites() -> Site {
     let mut site = Site::create_empty();
     let hosts =
         "--replicas N.1,N.2,N.3,N.4,N.11,N.12,N.13,N.14 --site N.5,N.6 --site N.7,N.8".replace('N', &site.subnet);
@@ -118,6 +120,12 @@ fn a_trip_reaches_both_sites_while_only_one_runs_a_deferred_period() {
     fs::copy(site.get_path("quorumloop.toml"), site.get_path(HOST_FILE)).unwrap();
     site.start_hosts(&[NODE_NAMES, SECOND_NODES].concat());
     site.wait_for_recovery();
+    site
+}
+
+#[test]
+fn a_trip_reaches_both_sites_while_only_one_runs_a_deferred_period() {
+    let mut site = start_separate_sites();
     site.edit_configuration("period_us = 20000", "period_us = 25000");
     site.run_command("apply --defer", 0);
     SECOND_NODES.into_iter().for_each(|name| site.stop_node(name, Signal::TERM));
@@ -128,6 +136,41 @@ fn a_trip_reaches_both_sites_while_only_one_runs_a_deferred_period() {
         let output = site.create_command("trip --all").output().unwrap();
         output.status.success() && String::from_utf8_lossy(&output.stdout).matches("took effect").count() == 2
     });
+}
+
+#[test]
+fn a_replica_that_lacks_the_senders_state_does_not_vouch_for_latching_values() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    site.run_command(&format_dispatch("--all", 100, RUN), 0);
+    let files = site.read_checkpoint_files();
+    site.run_command(&format_dispatch("--all", 200, RUN), 0);
+    let (sender, submissions) = mpsc::channel();
+    site.start_proxies(move |request| match request.is_submission() {
+        true => Err(std::io::Error::other(format!("{:?}", sender.send(request).is_ok()))),
+        false => request.forward_to_replica(),
+    });
+    let mut client = site.create_command(&format_dispatch("--config proxied.toml --all", 0, TRIP)).spawn().unwrap();
+    let submission = submissions.iter().find(|request| request.replica == 0).unwrap();
+    client.kill().and_then(|()| client.wait()).unwrap();
+    NODE_NAMES[2..].iter().for_each(|name| site.stop_node(name, Signal::KILL));
+    fs::write(&files[0].0, &files[0].1).unwrap();
+    site.start_node("replica0");
+    wait_until("replica0 answers", || submission.forward_to_replica().is_ok());
+    let answer = submission.fetch_answers()[0].take();
+    assert!(answer.to_string().contains("lacks the sender's state") && answer["is_invalid"] == false, "{answer}");
+}
+
+#[test]
+fn a_trip_is_confirmed_although_the_file_has_wrong_addresses_for_two_replicas() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    let text = fs::read_to_string(site.get_path("quorumloop.toml")).unwrap();
+    let move_host =
+        |text: String, host| text.replace(&format!("{}.{host}:", site.subnet), &format!("{}.2{host}:", site.subnet));
+    fs::write(site.get_path("edited.toml"), [1, 2].into_iter().fold(text, move_host)).unwrap();
+    site.run_command("trip --all --config edited.toml", 0);
+    assert_eq!(site.fetch_commands()[0]["state"], "tripped");
 }
 
 #[test]

@@ -21,6 +21,7 @@ pub(crate) use messages::{DescribeRequest, ProgramDescription};
 pub use restoring::upload_programs;
 pub(crate) use service::start_service;
 pub(crate) use store::ArtifactStore;
+pub(crate) use transfer::upload_with_progress;
 pub use transfer::{UPLOAD_QUORUM_DELAY, fetch_artifact, upload_artifact, upload_to_shards};
 
 /// That of the largest controller module.

@@ -2,6 +2,7 @@
 
 use super::ARTIFACT_SIZE_MAX;
 use super::messages::{Chunk, FETCH_CHUNK_SIZE, FetchRequest, UPLOAD_CHUNK_SIZE, UploadRequest};
+use crate::dispatch::BATCHING_TIMEOUT;
 use anyhow::{Result, bail, ensure};
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::management::{
@@ -97,6 +98,18 @@ pub fn upload_to_shards(
     uploads: &[(Arc<[u8]>, &Shard)],
     note_delay: impl FnOnce(&str),
 ) -> Result<Vec<Result<(), Vec<String>>>> {
+    upload_with_progress(configuration, key, uploads, note_delay, |_| ())
+}
+
+/// As [`upload_to_shards`]. Whenever the remaining uploads stall, `note_saved` gets the indexes of those that 4 replicas have saved
+/// since its last call.
+pub(crate) fn upload_with_progress(
+    configuration: &Configuration,
+    key: &SecretKey,
+    uploads: &[(Arc<[u8]>, &Shard)],
+    note_delay: impl FnOnce(&str),
+    mut note_saved: impl FnMut(Vec<usize>),
+) -> Result<Vec<Result<(), Vec<String>>>> {
     let (mut deadline, (sender, results)) = (Instant::now() + UPLOAD_QUORUM_DELAY, channel());
     let hashes = Vec::from_iter(uploads.iter().map(|(bytes, _)| ArtifactHash::compute(bytes)));
     let mut queues = BTreeMap::<NodeId, BTreeMap<ArtifactHash, Arc<[u8]>>>::new();
@@ -127,11 +140,12 @@ pub fn upload_to_shards(
     }
     let (mut answers, mut note_delay) = (BTreeMap::<_, Option<(String, FailureKind)>>::new(), Some(note_delay));
     let (mut open_indexes, mut saved_counts) = (Vec::from_iter(0..uploads.len()), BTreeMap::<_, usize>::new());
+    let (mut saved_indexes, mut saved_at) = (Vec::new(), Instant::now());
     while !open_indexes.is_empty() {
-        let (wait_time, is_late) = (deadline.saturating_duration_since(Instant::now()), Instant::now() >= deadline);
-        if let Ok((upload, failure)) =
-            results.recv_timeout(if is_late { UPLOAD_RETRY_INTERVAL / 10 } else { wait_time })
-        {
+        if !saved_indexes.is_empty() && saved_at.elapsed() >= BATCHING_TIMEOUT {
+            note_saved(std::mem::take(&mut saved_indexes));
+        }
+        if let Ok((upload, failure)) = results.recv_timeout(UPLOAD_RETRY_INTERVAL / 10) {
             // A replica saves one artifact after another. One that is faulty cannot prolong the wait by itself.
             let saved_count = saved_counts.entry(upload.1).or_default();
             *saved_count += usize::from(failure.is_none());
@@ -145,6 +159,10 @@ pub fn upload_to_shards(
             let saved_count = known.clone().filter(|failure| failure.is_none()).count();
             if let Some((text, _)) = known.clone().flatten().next().filter(|_| saved_count == QUORUM_SIZE) {
                 note_delay.take().into_iter().for_each(|note_delay| note_delay(text));
+            }
+            if saved_count == REPLICA_COUNT {
+                saved_indexes.push(index);
+                saved_at = Instant::now();
             }
             // A replica that compiles, or is behind a slow link, lets the request time out. One that is down refuses the connection.
             let bytes = &uploads[index].0;

@@ -60,8 +60,17 @@ pub struct LoopClocks {
 }
 
 impl LoopClocks {
-    pub(super) fn new(configuration: &Configuration) -> Self {
+    pub(crate) fn new(configuration: &Configuration) -> Self {
         Self { configuration: Arc::new(configuration.clone()), responses: BTreeMap::new() }
+    }
+
+    /// Adds the answers of `other`, which is of the same configuration. A failure replaces no answer.
+    pub(crate) fn add_responses(&mut self, other: Self) {
+        for (node_id, response) in other.responses {
+            if response.is_ok() || !self.responses.contains_key(&node_id) {
+                self.responses.insert(node_id, response);
+            }
+        }
     }
 
     /// Asks the replicas of `loops`, and returns once 3 of each loop have answered, or after a timeout.

@@ -50,7 +50,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a replica is asked again while it closes connections because it is busy.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long loops wait for those of other replicas, so that all get one activation and share their requests.
-const BATCHING_TIMEOUT: Duration = Duration::from_millis(250);
+pub(crate) const BATCHING_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// A negative `time` is no duration.
 fn to_duration(time: Time) -> Duration {

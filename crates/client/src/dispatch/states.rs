@@ -44,6 +44,15 @@ fn is_timeout(error: &anyhow::Error) -> bool {
 impl LoopStates {
     /// Returns once 3 replicas agree on each of `loops`. It waits only briefly for a third, and gives up after a timeout.
     pub fn read_from_replicas(configuration: &Configuration, loops: &[LoopId]) -> Result<Self> {
+        Self::read_states(configuration, loops, false)
+    }
+
+    /// As [`Self::read_from_replicas`], but once any loop has a state, it waits only briefly for the others.
+    pub fn read_first_states(configuration: &Configuration, loops: &[LoopId]) -> Result<Self> {
+        Self::read_states(configuration, loops, true)
+    }
+
+    fn read_states(configuration: &Configuration, loops: &[LoopId], is_partial: bool) -> Result<Self> {
         let mut states = Self { configuration: Arc::new(configuration.clone()), answers: BTreeMap::new() };
         let (mut loops_by_node, (sender, answers)) = (BTreeMap::<NodeId, Vec<LoopId>>::new(), channel());
         for &loop_id in loops {
@@ -75,7 +84,8 @@ impl LoopStates {
                 Ok((node_id, answer)) => states.answers.insert(node_id, answer),
                 Err(RecvTimeoutError::Timeout | RecvTimeoutError::Disconnected) => break,
             };
-            if has_views(&states, WEAK_QUORUM_SIZE) {
+            let has_view = |&loop_id: &LoopId| states.find_view(loop_id, WEAK_QUORUM_SIZE).is_some();
+            if is_partial && loops.iter().any(has_view) || has_views(&states, WEAK_QUORUM_SIZE) {
                 deadline = deadline.min(Instant::now() + BATCHING_TIMEOUT);
             }
         }

@@ -1,8 +1,8 @@
 //! Loads a schedule into loops, and reads the ones that they have.
 
-use crate::artifacts::{fetch_artifact, upload_to_shards};
+use crate::artifacts::{fetch_artifact, upload_with_progress};
 use crate::dispatch::{
-    DispatchReport, DispatchResult, LoopStates, Outcome, Request, ScheduleBase, dispatch_delayed_commands,
+    DispatchReport, DispatchResult, LoopClocks, LoopStates, Outcome, Request, ScheduleBase, dispatch_delayed_commands,
 };
 use crate::times::format_timestamp;
 use anyhow::{Context, Result, bail};
@@ -13,6 +13,7 @@ use quorumloop_controller::{ArtifactHash, CLOCK_TOLERANCE, LoopTime};
 use quorumloop_engine::Shard;
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::{LoopId, NodeId, SecretKey, Time};
+use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
 
@@ -120,7 +121,66 @@ pub fn load_schedule(
     issued_at: Option<Time>,
     note_delay: impl FnOnce(&str),
 ) -> Result<LoadReport> {
-    let (states, now) = (LoopStates::read_from_replicas(configuration, loops)?, read_system_clock().now);
+    let states = LoopStates::read_first_states(configuration, loops)?;
+    let (ready_loops, late_loops): (Vec<_>, Vec<_>) = loops.iter().partition(|&&id| states.find_state(id).is_ok());
+    if ready_loops.is_empty() || late_loops.is_empty() {
+        return load_from_states((configuration, key), (loops, &states), schedule, issued_at, note_delay);
+    }
+    // A shard that does not answer must not delay the others.
+    let load_late_loops = || {
+        let states = LoopStates::read_from_replicas(configuration, &late_loops)?;
+        load_from_states((configuration, key), (&late_loops, &states), schedule, issued_at, |_| ())
+    };
+    let (ready_report, late_report) = std::thread::scope(|scope| {
+        let late_thread = std::thread::Builder::new().spawn_scoped(scope, load_late_loops)?;
+        let report = load_from_states((configuration, key), (&ready_loops, &states), schedule, issued_at, note_delay);
+        anyhow::Ok((report, late_thread.join().expect("loading does not panic")))
+    })?;
+    let (mut merger, mut continued_loops) = (ReportMerger::new(configuration), Vec::new());
+    for (loops, report) in [(ready_loops, ready_report), (late_loops, late_report)] {
+        continued_loops.extend(report.iter().flat_map(|report| &report.continued_loops));
+        merger.add_report(&loops, report.map(|report| report.dispatch));
+    }
+    continued_loops.sort_unstable();
+    Ok(LoadReport { dispatch: merger.create_report(loops), continued_loops })
+}
+
+/// Collects the results of loops that have got their requests at different times.
+struct ReportMerger {
+    results: BTreeMap<LoopId, DispatchResult>,
+    clocks: LoopClocks,
+}
+
+impl ReportMerger {
+    fn new(configuration: &Configuration) -> Self {
+        Self { results: BTreeMap::new(), clocks: LoopClocks::new(configuration) }
+    }
+
+    /// After an error, nothing has been sent to `loops`.
+    fn add_report(&mut self, loops: &[LoopId], report: Result<DispatchReport>) {
+        let results = match report {
+            Ok(DispatchReport { results, clocks }) => {
+                self.clocks.add_responses(clocks);
+                results
+            }
+            Err(error) => vec![Outcome::Unreachable { replies: vec![format!("{error:#}")] }.into(); loops.len()],
+        };
+        self.results.extend(loops.iter().copied().zip(results));
+    }
+
+    fn create_report(self, loops: &[LoopId]) -> DispatchReport {
+        DispatchReport { results: loops.iter().map(|id| self.results[id].clone()).collect(), clocks: self.clocks }
+    }
+}
+
+fn load_from_states(
+    (configuration, key): (&Configuration, &SecretKey),
+    (loops, states): (&[LoopId], &LoopStates),
+    schedule: &Schedule,
+    issued_at: Option<Time>,
+    note_delay: impl FnOnce(&str),
+) -> Result<LoadReport> {
+    let now = read_system_clock().now;
     let mut cache = ScheduleCache { configuration, schedules: BTreeMap::new() };
     let (own_hash, first_time) = (ArtifactHash::compute(&schedule.encode()), schedule.get_rows()[0].time);
     let signer = get_signer_id(&key.derive_public_key());
@@ -162,23 +222,39 @@ pub fn load_schedule(
         };
         plans.push(plan_loop());
     }
-    let upload_results = upload_to_shards(configuration, key, &uploads, note_delay)?;
     let continued_loops = loops.iter().zip(&plans).filter(|(_, plan)| plan.as_ref().is_ok_and(|plan| plan.1));
     let continued_loops = continued_loops.map(|(&loop_id, _)| loop_id).collect();
-    let create_request = |(request, _, upload_index): (_, _, usize)| match upload_results[upload_index].clone() {
-        Ok(()) => Ok(request),
-        Err(replies) => {
-            Err(Outcome::Refused { replies: [vec!["fewer than 3 replicas have saved it".into()], replies].concat() })
-        }
+    let send_requests = |upload_indexes: BTreeSet<usize>| {
+        let planned = loops.iter().zip(&plans).filter_map(|(&id, plan)| Some((id, plan.as_ref().ok()?)));
+        let requests =
+            planned.filter(|(_, plan)| upload_indexes.contains(&plan.2)).map(|(id, plan)| (id, plan.0.clone()));
+        let sent_loops = Vec::from_iter(requests.clone().map(|request| request.0));
+        (sent_loops, dispatch_delayed_commands(configuration, key, requests.collect(), issued_at))
     };
-    let requests = Vec::from_iter(plans.into_iter().map(|plan| plan.and_then(create_request)));
-    let sent_requests = loops.iter().zip(&requests).filter_map(|(&id, request)| Some((id, request.clone().ok()?)));
-    let mut dispatch = dispatch_delayed_commands(configuration, key, sent_requests.collect(), issued_at)?;
-    let mut sent_results = std::mem::take(&mut dispatch.results).into_iter();
-    let find_result = |request: Result<_, _>| match request {
-        Ok(_) => sent_results.next(),
-        Err(outcome) => Some(DispatchResult::from(outcome)),
-    };
-    dispatch.results = requests.into_iter().filter_map(find_result).collect();
-    Ok(LoadReport { dispatch, continued_loops })
+    let (mut merger, mut unsent_indexes) = (ReportMerger::new(configuration), BTreeSet::from_iter(0..uploads.len()));
+    let upload_results = std::thread::scope(|scope| {
+        let mut threads = Vec::new();
+        // A shard that waits for its fourth replica must not delay the others. Without a thread, they are sent with the last.
+        let results = upload_with_progress(configuration, key, &uploads, note_delay, |indexes| {
+            let sent_indexes = BTreeSet::from_iter(indexes.iter().copied());
+            if let Ok(thread) = std::thread::Builder::new().spawn_scoped(scope, || send_requests(sent_indexes)) {
+                threads.push(thread);
+                indexes.iter().for_each(|index| _ = unsent_indexes.remove(index));
+            }
+        })?;
+        unsent_indexes.retain(|&index| results[index].is_ok());
+        let last_report = send_requests(unsent_indexes);
+        let reports = threads.into_iter().map(|thread| thread.join().expect("dispatching does not panic"));
+        reports.chain([last_report]).for_each(|(loops, report)| merger.add_report(&loops, report));
+        anyhow::Ok(results)
+    })?;
+    for (&loop_id, plan) in loops.iter().zip(&plans) {
+        let create_refusal = |replies: &Vec<String>| Outcome::Refused {
+            replies: [vec!["fewer than 3 replicas have saved it".into()], replies.clone()].concat(),
+        };
+        let find_refusal = |plan: &(_, _, usize)| upload_results[plan.2].as_ref().err().map(create_refusal);
+        let failure = plan.as_ref().map_or_else(|outcome: &Outcome| Some(outcome.clone()), find_refusal);
+        merger.results.extend(failure.map(|outcome| (loop_id, outcome.into())));
+    }
+    Ok(LoadReport { dispatch: merger.create_report(loops), continued_loops })
 }

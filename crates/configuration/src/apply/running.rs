@@ -6,6 +6,7 @@ use super::replica_list::ReplicaList;
 use super::survey::{download_text, send_node_request};
 use crate::configuration::read_text;
 use crate::management::{Handlers, Request};
+use crate::parallel::map_in_parallel;
 use crate::{Configuration, FileParameters, NodeConfiguration, NodeKind, RunningController};
 use anyhow::{Result, anyhow, bail};
 use parking_lot::Mutex;
@@ -317,6 +318,25 @@ pub fn read_running_parts(
 }
 
 impl Configuration {
+    /// Returns this configuration with the addresses that 2 replicas of each shard of `loops` report for their peers, if any differs.
+    pub fn fetch_running_addresses(&self, loops: &[LoopId]) -> Option<Self> {
+        let shards = loops.iter().filter_map(|&loop_id| self.cluster.find_shard(loop_id));
+        let (groups, cluster_id) =
+            (Vec::from_iter(BTreeSet::from_iter(shards.map(|it| &it.replicas))), self.cluster.id);
+        let lists = map_in_parallel(&groups, usize::MAX, |group| {
+            let members = Vec::from_iter(group.iter().map(|&id| self.get_node(id).clone()));
+            fetch_confirmed_answer(members.clone(), move |replica| {
+                let mut nodes =
+                    ReplicaList::parse_text(&download_text(&cluster_id, replica, true)?)?.list_groups().concat();
+                nodes.retain(|node| members.iter().any(|member| member.public_key == node.public_key));
+                Ok(nodes)
+            })
+        });
+        let mut running = self.clone();
+        lists.into_iter().flatten().for_each(|nodes| copy_addresses(&mut running, &nodes));
+        (running.nodes != self.nodes).then_some(running)
+    }
+
     /// Returns the parameters of the file that 2 of `replicas` run.
     pub fn fetch_running_parameters(&self, replicas: &[NodeId]) -> Result<FileParameters> {
         let (cluster_id, replicas) = (self.cluster.id, replicas.iter().map(|&id| self.get_node(id).clone()));

@@ -66,6 +66,7 @@ fn a_failed_query_is_repeated_once_its_cause_has_passed() {
 }
 
 #[test]
+#[allow(clippy::disallowed_methods, reason = "the test reads the clock, and no step")]
 fn the_safe_setpoints_wait_for_no_stopped_or_replaced_zygote() {
     for signal in [Signal::STOP, Signal::KILL] {
         // The argument 7 returns the zygote's id, and 8 ends the process. A warm-up lasts while the file exists.
