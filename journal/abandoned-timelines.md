@@ -40,6 +40,7 @@ Ranking offers by period, which came with the first rule, was a further hole by 
 |---|---|
 | `Lineage.tla`, with one replica that offers any past or abandoned certificate | No confirmed command is lost. TLC finds each of 3 seeded bugs |
 | `no_reboot_loses_a_confirmed_command_beside_one_faulty_replica`: real state machines and timelines in virtual time, with wrong clocks, late starts, and one replica with an old, empty or abandoned disk that may withhold or refuse its signatures | 3,000 seeds, which are 24,000 power losses, lose no command, and 3 correct replicas always resume within 250 periods. CI runs 250 seeds |
+| The independent tests' campaign of reboots on real nodes | No violation in 172 rounds, with 2 seeds |
 | The four variants of the independent tests' scripts, on real nodes | All keep the command or the trip |
 
 `Timeline.tla` does not have the rules for [steady peers](bugs/core-4-liar-claims-later-time.md), [the saved period](bugs/core-5-last-to-lose-power.md) and

@@ -21,6 +21,8 @@ correct node cannot tell apart, and that need opposite results. No rule can then
 
 ## Attempts to refute them
 
+[Prototypes](last-steps-and-repeated-periods.md) were later tried against rule Y and repeated numbers. The limit of rule Y turned out to be a cost.
+
 - **"A certificate could prove a stored timeline, so a liar could not claim one."** It proves that some state once existed, and so would end the claim at a true first start. But it
   arrives after the clock answers, and the blank replicas would have confirmed each other by then. That is the order which the start rule exists to prevent.
 - **"Repeated numbers need three lost disks."** That is what the manual said. TLC showed that one lost disk is enough beside a liar: a third replica that has missed the last

@@ -296,6 +296,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the command would end early")]
+    fn stated_limit_an_expiry_from_a_wrong_clock_moves_in_a_later_epoch() {
+        let mut time = LoopTime::default();
+        time.set_time((PERIOD, TICK - HOUR), PERIOD, PERIOD_NS, false).unwrap();
+        let expiry = time.get_interval().earliest + 2 * HOUR;
+        time.advance(PERIOD + 1, PERIOD_NS, true);
+        let correction = time.accept_offer(create_offer(0), PERIOD + 1, PERIOD_NS, true).unwrap();
+        assert_eq!(expiry + correction, TICK + 2 * HOUR, "the command would end early");
+    }
+
+    #[test]
     fn an_offer_moves_only_the_entries_that_were_computed_from_an_operators_offset() {
         for (has_timed_entries, expected_correction) in [(false, -HOUR), (true, 0)] {
             let mut time = LoopTime::default();
