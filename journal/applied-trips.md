@@ -87,5 +87,6 @@ A refusing new process holds the trip setpoints, because the unknown-state ones 
 The nodes now exchange their histories after each change, and while one refuses a state. The seeded test refuted the first rule, which took every partner that awaited a `reset`:
 an outdated node then stopped its healthy partner. A partner counts only if the tags prove that it continues the own history, or if it is tripped and either
 is less than two trips behind or has seen the trips go back. Each report counts once, and only under the same restore.
+The first version sent the histories in the request too. Only responses are signed, so anyone could have ended a kept trip. A request now only prompts its recipient to ask.
 
 A node that cannot reach its partner still applies the old state. Waiting for the partner would end the promise that either node can fail.

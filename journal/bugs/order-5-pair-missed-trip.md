@@ -8,6 +8,6 @@ An independent test of this release's changes found it. The other node refused t
 
 **Tests.** `no_outage_of_one_node_stops_its_partner_and_the_partner_tells_it_the_open_trip` and `an_actuator_node_that_was_paused_during_two_trips_learns_the_last_from_its_running_partner`.
 
-**Cost.** One request per change of the trips, and 10 a second while a node refuses a state or its partner lacks a change.
+**Cost.** Two requests per change of the trips, and up to 20 a second while a node refuses a state or its partner lacks a change.
 
 **Not fixed.** A node that cannot reach its partner.

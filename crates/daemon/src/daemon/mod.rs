@@ -401,8 +401,7 @@ impl Daemon {
         if node.kind == NodeKind::Actuator {
             let configuration = self.reloader.current_configuration.clone();
             let read_configuration = move || configuration.lock().clone();
-            partner::add_trip_handler(&mut handlers, current_host.clone());
-            partner::start_trip_exchange(current_host.clone(), read_configuration.clone())?;
+            partner::start_trip_exchange(&mut handlers, current_host.clone(), read_configuration.clone())?;
             partner::start_miss_exchange(&mut handlers, node.id, telemetry.observer.clone(), read_configuration)?;
         }
         host.get_store().set_save_interval(configuration.checkpoint_interval);

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::mpsc::channel;
+use std::sync::mpsc::{RecvTimeoutError, channel, sync_channel};
 use std::time::Duration;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -42,17 +42,23 @@ impl Request for PresenceRequest {
     type Response = BTreeMap<ShardId, Vec<Range<Time>>>;
 }
 
-/// Tells an actuator node the sender's trips, and asks for its own.
+/// Asks an actuator node for its trips. Only responses are signed, so a request carries none.
+#[derive(Serialize, Deserialize)]
+struct TripRequest {
+    /// The recipient is to ask its partner in turn.
+    has_news: bool,
+}
+
+impl Request for TripRequest {
+    const NAME: &'static str = "trip_report";
+    type Response = TripReport;
+}
+
 #[derive(Serialize, Deserialize)]
 struct TripReport {
     restore_id: u64,
     /// The bits of each [`TripHistory`] but the default.
     histories: BTreeMap<LoopId, u64>,
-}
-
-impl Request for TripReport {
-    const NAME: &'static str = "exchange_trips";
-    type Response = Self;
 }
 
 impl TripReport {
@@ -71,8 +77,8 @@ impl TripReport {
     }
 }
 
-fn exchange_trips(configuration: &Configuration, node: &Node, partner: NodeId) -> anyhow::Result<()> {
-    let request = TripReport::from_node(node);
+fn fetch_trips(configuration: &Configuration, node: &Node, partner: NodeId, has_news: bool) -> anyhow::Result<()> {
+    let request = TripRequest { has_news };
     send_request(configuration, configuration.get_node(partner), &request, REQUEST_TIMEOUT)?.store_in_node(node);
     Ok(())
 }
@@ -82,21 +88,13 @@ fn find_partner(configuration: &Configuration, node_id: NodeId) -> Option<NodeId
     site.get_actuators().find(|&id| id != node_id)
 }
 
-pub fn add_trip_handler(handlers: &mut Handlers, current_host: CurrentHost) {
-    handlers.add_handler(move |report: TripReport| {
-        let host = current_host.get_host();
-        report.store_in_node(host.get_node());
-        Ok(TripReport::from_node(host.get_node()))
-    });
-}
-
 /// Takes over a trip that the partner has applied while `node` was down. Call it before the workers are created.
 pub fn adopt_partner_trips(configuration: Arc<Configuration>, node: &Node) -> io::Result<()> {
     let Some(partner) = find_partner(&configuration, node.get_id()) else { return Ok(()) };
     // The request's own timeout does not cover the lookup of the partner's name.
     let ((sender, results), node) = (channel(), node.clone());
     quorumloop_node::spawn_service_thread("trips", move || {
-        _ = sender.send(exchange_trips(&configuration, &node, partner));
+        _ = sender.send(fetch_trips(&configuration, &node, partner, false));
     })?;
     if !matches!(results.recv_timeout(TRIP_REQUEST_TIMEOUT), Ok(Ok(()))) {
         tracing::info!("the other actuator node does not answer, so this one knows only the trips that it has applied");
@@ -104,24 +102,40 @@ pub fn adopt_partner_trips(configuration: Arc<Configuration>, node: &Node) -> io
     Ok(())
 }
 
-/// Starts a thread that tells the partner each change of this node's trips, until it has answered, and repeats them while this
-/// node refuses a state. The partner may have missed a trip, and then applies that state.
+/// Starts a thread that has the partner fetch this node's trips: after each change, and repeatedly while this node refuses a state.
+/// The partner may have missed a trip, and then applies that state.
 pub fn start_trip_exchange(
+    handlers: &mut Handlers,
     current_host: CurrentHost,
     read_configuration: impl Fn() -> Arc<Configuration> + Send + 'static,
 ) -> io::Result<()> {
-    let mut delivered = None;
-    let send_changes = move || loop {
-        std::thread::sleep(POLL_INTERVAL);
+    let (sender, partner_news) = sync_channel(1);
+    let served_host = current_host.clone();
+    handlers.add_handler(move |TripRequest { has_news }| {
+        if has_news {
+            _ = sender.try_send(());
+        }
+        Ok(TripReport::from_node(served_host.get_host().get_node()))
+    });
+    let (mut announced, mut needs_fetch) = (None, false);
+    let exchange_trips = move || loop {
+        needs_fetch |= match partner_news.recv_timeout(POLL_INTERVAL) {
+            Err(RecvTimeoutError::Disconnected) => return,
+            result => result.is_ok(),
+        };
         let (configuration, node) = (read_configuration(), current_host.get_host().get_node().clone());
         let Some(partner) = find_partner(&configuration, node.get_id()) else { continue };
         let message = Some((partner, TripReport::from_node(&node).histories));
-        let is_due = delivered != message || node.list_applied_trips().any(|(_, trips)| trips.is_refusing());
-        if is_due && exchange_trips(&configuration, &node, partner).is_ok() {
-            delivered = message;
+        let has_news = announced != message || node.list_applied_trips().any(|(_, trips)| trips.is_refusing());
+        if has_news || needs_fetch {
+            if fetch_trips(&configuration, &node, partner, has_news).is_ok() {
+                (announced, needs_fetch) = (message, false);
+            }
+            // Two refusing nodes would otherwise prompt each other without a pause.
+            std::thread::sleep(POLL_INTERVAL / 2);
         }
     };
-    quorumloop_node::spawn_service_thread("trips", send_changes).map(drop)
+    quorumloop_node::spawn_service_thread("trips", exchange_trips).map(drop)
 }
 
 pub fn add_presence_handler(handlers: &mut Handlers, observer: SharedObserver) {

@@ -73,11 +73,27 @@ fn late_votes_from_within_the_preceding_trip_do_not_erase_the_last_trip() {
     assert_eq!(deliver_quorums(&mut actuator, START + 1, &[create_history(1, false)]), None);
 }
 
+/// Returns whether a new process of a controller with trips applies each of `quorums`, and its trips after those.
+fn start_process(saved: TripHistory, quorums: &[(CommandHistory, SetpointKind)]) -> (Vec<bool>, TripHistory) {
+    use SetpointKind::*;
+    const KINDS: [SetpointKind; 4] = [UnknownState, FullTrip, Trip, Untripped];
+    let mut actuator = create_actuator()
+        .with_saved_trips(saved)
+        .with_classifier(Some(Arc::new(|setpoints| KINDS[usize::from(setpoints[0])])));
+    let results = (START..).zip(quorums).map(|(period, &(commands, kind))| {
+        let (clock, setpoints) = (create_clock(period, 4), &[kind as u8; 4]);
+        let trips = TripHistory::from_commands(commands);
+        let vote = OutputStatement { loop_id: 0, epoch: 1, period, trips, early_slot: None, setpoints };
+        (0..2).for_each(|replica| _ = actuator.store_vote(replica, &vote, clock).unwrap());
+        std::iter::from_fn(|| actuator.poll_action(clock).map(|it| matches!(it, Action::Apply { .. }))).any(|it| it)
+    });
+    (results.collect(), actuator.get_trips())
+}
+
 #[test]
 fn a_new_process_refuses_a_first_start_of_a_loop_that_has_had_a_command() {
     use CommandHistory::*;
     use SetpointKind::*;
-    const KINDS: [SetpointKind; 4] = [UnknownState, FullTrip, Trip, Untripped];
     for (saved, quorums, expected) in [
         (Empty, vec![(Empty, UnknownState), (Empty, Untripped), (InEpoch, Untripped)], vec![true; 3]),
         (Empty, vec![(InEpoch, UnknownState), (InEpoch, Untripped)], vec![true; 2]),
@@ -87,18 +103,17 @@ fn a_new_process_refuses_a_first_start_of_a_loop_that_has_had_a_command() {
         (InEpoch, vec![(BeforeEpoch, UnknownState), (BeforeEpoch, Untripped)], vec![true; 2]),
         (InEpoch, vec![(InEpoch, Untripped), (Empty, Untripped)], vec![true; 2]),
     ] {
-        let mut actuator = create_actuator()
-            .with_saved_trips(TripHistory::from_commands(saved))
-            .with_classifier(Some(Arc::new(|setpoints| KINDS[usize::from(setpoints[0])])));
-        let results = (START..).zip(&quorums).map(|(period, &(commands, kind))| {
-            let (clock, setpoints) = (create_clock(period, 4), &[kind as u8; 4]);
-            let trips = TripHistory::from_commands(commands);
-            let vote = OutputStatement { loop_id: 0, epoch: 1, period, trips, early_slot: None, setpoints };
-            (0..2).for_each(|replica| _ = actuator.store_vote(replica, &vote, clock).unwrap());
-            std::iter::from_fn(|| actuator.poll_action(clock).map(|it| matches!(it, Action::Apply { .. }))).any(|it| it)
-        });
-        assert_eq!(Vec::from_iter(results), expected, "saved={saved:?}, quorums={quorums:?}");
+        let (results, _) = start_process(TripHistory::from_commands(saved), &quorums);
+        assert_eq!(results, expected, "saved={saved:?}, quorums={quorums:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the trip is lost")]
+fn known_issue_a_trip_before_the_first_command_outlasts_empty_disks_and_a_new_process() {
+    let (_, saved) = start_process(TripHistory::default(), &[(CommandHistory::Empty, SetpointKind::Trip)]);
+    let quorums = [SetpointKind::UnknownState, SetpointKind::Untripped].map(|kind| (CommandHistory::Empty, kind));
+    assert!(!start_process(saved, &quorums).0[1], "the trip is lost");
 }
 
 #[test]

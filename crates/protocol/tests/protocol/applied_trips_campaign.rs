@@ -172,3 +172,16 @@ fn no_outage_of_one_node_stops_its_partner_and_the_partner_tells_it_the_open_tri
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "power in a trip")]
+fn known_issue_a_node_that_cannot_reach_its_partner_refuses_a_state_without_that_ones_trip() {
+    let mut site = Site::new(0);
+    site.nodes[1].is_connected = false;
+    site.trip_loop();
+    site.run_period();
+    site.restart_node(1);
+    site.nodes[1].has_open_trip = true;
+    site.load_disks(State::default());
+    site.run_period();
+}
