@@ -231,6 +231,7 @@ impl Replica {
             let is_new_interval = schedule.get_checkpoint_period(index, row.period) > previous_period;
             let evidence = (is_new_interval && is_voted).then(|| {
                 self.recoveries.get(index + 2).inspect(|later| later.checkpoints.prefetch_fields());
+                self.recoveries.get(index + 1).inspect(|next| next.checkpoints.prefetch_snapshot());
                 let mut evidence = self.evidence.take_evidence(index);
                 evidence.faulty = evidence.faulty.add_replicas(self.recoveries[index].checkpoints.find_false_signers());
                 evidence
