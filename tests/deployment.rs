@@ -66,6 +66,8 @@ mod missing_records;
 #[cfg(feature = "modules")]
 #[path = "deployment/modules.rs"]
 mod modules;
+#[path = "deployment/native_limits.rs"]
+mod native_limits;
 #[path = "deployment/networks.rs"]
 mod networks;
 #[path = "deployment/operator_keys.rs"]
