@@ -3,6 +3,7 @@
 use super::dispatch_proxy::{read_message, write_message};
 use super::{Site, run_with_timeout, wait_until};
 use quorumloop_configuration::keys::read_key_file;
+use quorumloop_configuration::stored::AppliedFile;
 use quorumloop_wire::{Digest, Keyring};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -84,6 +85,36 @@ fn no_answer_of_one_replica_keeps_a_revoked_key_valid() {
     }
     site.edit_configuration("loop_count = 1", "loop_count = 2");
     assert!(site.run_command("apply", 2).contains("restarts replica3"));
+}
+
+#[test]
+fn a_replica_that_refuses_every_change_can_be_replaced_while_it_answers() {
+    for claims_generation in [false, true] {
+        let mut site = Site::install_hosts(1);
+        site.command_loop("site0/0", 700, 1);
+        let path = site.get_path("quorumloop.toml");
+        site.start_liar(move |name, _| match name {
+            "generation" => {
+                let file = AppliedFile::parse_text(&fs::read_to_string(&path).unwrap()).unwrap();
+                create_generation_report(Some(file.filter(|_| claims_generation).map_or(0, |it| it.plan.generation)))
+            }
+            _ => json!({ "Err": "no" }),
+        });
+        site.add_replica("replica4", 7);
+        site.remove_replica("replica3");
+        site.install_replica("replica4", "");
+        if claims_generation {
+            assert!(site.run_command("apply --lost replica3", 2).contains("replica3 answers, so it is not lost"));
+            wait_until("only the liar is awaited", || {
+                site.run_command("apply", 1).contains("acknowledgement of replica3")
+            });
+        }
+        wait_until("the replacement", || {
+            run_with_timeout(&mut site.create_command("apply --lost replica3")).status.success()
+        });
+        site.apply_live("loop_count = 1", "loop_count = 2", "");
+        assert_eq!(site.fetch_loop_commands(["site0/0"]), [Some([700.0, 1.0])]);
+    }
 }
 
 #[test]

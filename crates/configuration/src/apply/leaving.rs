@@ -1,6 +1,6 @@
 //! Keeps the table of a removed replica in the file, with a `state`, for as long as a shard needs that replica.
 
-use super::survey::NodeView;
+use super::survey::{NodeView, Survey};
 use crate::configuration::file::{NodeTable, RootTable};
 use crate::configuration::list_nodes;
 use crate::configuration::plan::Plan;
@@ -35,11 +35,22 @@ fn find_former_table(name: &str, texts: &[String], count: usize) -> Option<Table
     Some(document.iter().collect())
 }
 
+/// True if an earlier `apply` has asked the replica `name` to leave, and it has not followed. A liar must not keep its shards by
+/// answering, and a replacement without the acknowledgement of one member is safe beside one fault.
+fn is_refusing_to_leave(name: &str, (base, survey): (&Plan, &Survey), (texts, count): (&[String], usize)) -> bool {
+    let is_leaving = find_former_table(name, texts, count).is_some_and(|table| table.contains_key("state"));
+    let view = survey.views.iter().find(|view| view.node.name == name);
+    let is_behind = view.is_some_and(|view| view.find_running_generation().is_none_or(|it| it != base.generation));
+    let mut replacements = base.descriptors.iter().filter_map(|descriptor| descriptor.shard.replacement);
+    let is_awaited = replacements.any(|it| !it.is_admitted && base.node_ids.get(name) == Some(&it.outgoing));
+    is_leaving && (is_behind || is_awaited)
+}
+
 /// Returns `text` with the tables that `base` needs and with the declaration of `lost_names`, unless it has all that.
 /// `former_texts` has the files from which the tables are taken, and the number of those that must agree.
 pub fn restore_tables(
     (text, table): (&str, &RootTable),
-    base: &Plan,
+    (base, survey): (&Plan, &Survey),
     former_texts: (&[String], usize),
     lost_names: &[String],
 ) -> Result<Option<String>> {
@@ -82,8 +93,9 @@ pub fn restore_tables(
     let is_declared = |node: &&NodeConfiguration| declared_names.contains(&&node.name);
     for node in list_nodes(&RootTable::parse_text(&text)?)?.iter().filter(is_declared) {
         ensure!(
-            !NodeView::is_answering(node, &table.cluster_id),
-            "{} answers, so it is not lost. Leave out --lost, or first stop it for good",
+            is_refusing_to_leave(&node.name, (base, survey), former_texts)
+                || !NodeView::is_answering(node, &table.cluster_id),
+            "{} answers, so it is not lost. Leave out --lost unless it then refuses to leave, or first stop it for good",
             node.name
         );
     }

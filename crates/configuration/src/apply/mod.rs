@@ -350,7 +350,7 @@ fn apply_revision(
     let named_text = Vec::from_iter(options.base_path.iter().filter_map(|path| read_text(path).ok()));
     let former_texts =
         if named_text.is_empty() { (&replica_texts[..], WEAK_QUORUM_SIZE) } else { (&named_text[..], 1) };
-    if let Some(text) = leaving::restore_tables((text, table), base, former_texts, &options.lost_names)? {
+    if let Some(text) = leaving::restore_tables((text, table), (base, survey), former_texts, &options.lost_names)? {
         return apply_revision(path, [stored_text, &text], given_options, registry, output);
     }
     if backup.is_none() {
