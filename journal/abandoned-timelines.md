@@ -57,4 +57,7 @@ Each of these has a mirror image that the present replicas cannot tell from it.
 | Two replicas with the abandoned state | Two current replicas, one that lags, and a liar | The abandoned state wins, as three old disks do. Waiting would let one liar stop a site whose other replica has missed an epoch |
 | Three old disks, and a current one that is an epoch and over 8 commands ahead | Three current replicas, and a liar with an abandoned state | The three win. Within 8 commands the current disk does |
 
+The third row is a choice, and an open bug with the test `known_issue_two_disks_of_an_abandoned_timeline_replace_later_commands`. A replica could wait where the lineage *proves* a fork, but that ends after 8 commands
+on the abandoned timeline, and would keep a replica with an unconfirmed command from rejoining beside a liar. An id of the history in each state would prove the fork after lost disks at any depth, for a new format of the state.
+
 An operator's trip is safe in all of them while the actuator node has its process or its disk, because [it refuses such a state](applied-trips.md). Each replica keeps a backup of what it gives up.

@@ -77,6 +77,18 @@ fn a_replica_with_an_empty_disk_is_no_witness_for_an_abandoned_state() {
 }
 
 #[test]
+#[should_panic(expected = "runs a state without a confirmed command")]
+fn known_issue_two_disks_of_an_abandoned_timeline_replace_later_commands() {
+    let mut shard = start_shard();
+    abandon_timeline(&mut shard, STALE_REPLICA, HOUR, 1, false);
+    assert!(shard.dispatch_commands(1));
+    shard.cut_power(3 * SECOND);
+    shard.disks[2] = shard.disks[STALE_REPLICA].clone();
+    (0..REPLICA_COUNT).for_each(|index| shard.start_replica(index, 0));
+    shard.run_periods(RESUMPTION_PERIODS);
+}
+
+#[test]
 fn one_current_disk_prevails_over_old_ones_whose_last_command_it_shows() {
     for indexes in [0..REPLICA_COUNT, 1..REPLICA_COUNT] {
         for command_count in [1, LINEAGE_LENGTH_MAX - 1] {
