@@ -30,7 +30,7 @@ A replica gives up its certificate for one of a later epoch only if that lists i
 The timeline again moves past every offered certificate, so the next epoch outranks the abandoned one, and its holder joins as after any restart.
 
 The first draft accepted any second peer with a later epoch as a witness. The offer must also continue that peer's state: otherwise a replica that is one epoch
-behind makes the abandoned state credible. TLC finds that loss in 4,332 states. A replica must also refuse to *follow* two peers to such a state, because one with an empty disk proposes it too.
+behind makes the abandoned state credible. TLC finds that loss. A replica must also refuse to *follow* two peers to such a state, because one with an empty disk proposes it too.
 
 Ranking offers by period, which came with the first rule, was a further hole by the code: a liar could offer an abandoned history with a lower epoch and a later period. They are ranked by id again.
 
@@ -38,7 +38,7 @@ Ranking offers by period, which came with the first rule, was a further hole by 
 
 | Check | Result |
 |---|---|
-| `Lineage.tla`, with one replica that offers any past or abandoned certificate | No confirmed command is lost. TLC finds each of 3 seeded bugs |
+| `Lineage.tla`, with one replica that offers any past or abandoned certificate | No confirmed command is lost. TLC finds each of 4 seeded bugs. One of them was [a real one in the client](bugs/saved-reports-of-two-epochs.md) |
 | `no_reboot_loses_a_confirmed_command_beside_one_faulty_replica`: real state machines and timelines in virtual time, with wrong clocks, late starts, and one replica with an old, empty or abandoned disk that may withhold or refuse its signatures | 3,000 seeds, which are 24,000 power losses, lose no command, and 3 correct replicas always resume within 250 periods. CI runs 250 seeds |
 | The independent tests' campaign of reboots on real nodes | No violation in 172 rounds, with 2 seeds |
 | The four variants of the independent tests' scripts, on real nodes | All keep the command or the trip |

@@ -53,10 +53,12 @@ AcceptCommand ==
     /\ Start([running EXCEPT !.commands = Append(@, commandCount')])
     /\ UNCHANGED <<disk, confirmed, hasAbandoned>>
 
-\* The fourth replica completes the 3 reports for a client.
+\* A client needs 3 reports of one epoch, which the fourth replica completes.
+Savers(r) == {p \in Replicas \ {r} : disk[p].epoch = running.epoch}
+
 Save(r) ==
     /\ disk' = [disk EXCEPT ![r] = running]
-    /\ confirmed' = confirmed \cup UNION {Range(running.commands) \cap Range(disk[p].commands) : p \in Replicas \ {r}}
+    /\ confirmed' = confirmed \cup UNION {Range(running.commands) \cap Range(disk[p].commands) : p \in Savers(r)}
     /\ UNCHANGED <<running, certificates, commandCount, hasAbandoned>>
 
 \* The timeline has passed the saved periods of the signers, and the certificate.

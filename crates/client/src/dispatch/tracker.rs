@@ -55,8 +55,8 @@ struct ReplicaView {
     needs_resubmission: bool,
     verdict: Option<Verdict>,
     saved_effect: Option<Effect>,
-    /// In which it has last reported `saved_effect`.
-    member_generation: u32,
+    /// The generation of the members and the epoch in which it has last reported `saved_effect`.
+    saved_in: (u32, Period),
 }
 
 impl ReplicaView {
@@ -217,7 +217,7 @@ impl Tracker {
         let awaits_start = self.attempt.as_ref().is_some_and(|attempt| attempt.distant_period.is_none());
         let is_saved = view.saved_effect.is_some_and(|effect| effect != Effect::Pending || !awaits_start)
             && view.verdict == view.saved_effect.map(Verdict::Accepted)
-            && self.views.iter().all(|other| other.member_generation <= view.member_generation);
+            && self.views.iter().all(|other| other.saved_in <= view.saved_in);
         (self.result.is_none() && !is_saved)
             .then(|| view.polled_at.map_or(due_at[0], |at| due_at[0].max(at + interval)))
     }
@@ -239,10 +239,12 @@ impl Tracker {
             let verdict = state.certified.find_verdict(command, state.period);
             let has_effect = matches!(view.verdict, Some(Verdict::Accepted(effect)) if effect != Effect::Pending);
             view.verdict = if verdict == Verdict::Unknown && has_effect { view.verdict } else { Some(verdict) };
-            let saved_effect =
-                state.saved.as_deref().unwrap_or(&state.certified).find_effect(command.compute_receipt_id());
-            if saved_effect.is_some() {
-                (view.saved_effect, view.member_generation) = (saved_effect, state.member_generation);
+            let saved = state.saved.as_deref().unwrap_or(&state.certified);
+            // The state of a `RESET` names the epoch before, so the disk's epoch is known only after the first checkpoint.
+            let has_known_epoch = !state.is_epoch_start && saved.epoch == state.certified.epoch;
+            let saved_effect = saved.find_effect(command.compute_receipt_id());
+            if saved_effect.is_some() && has_known_epoch {
+                (view.saved_effect, view.saved_in) = (saved_effect, (state.member_generation, saved.epoch));
             }
             let is_missing = command.is_immediate_trip() && matches!(verdict, Verdict::Open | Verdict::Unknown);
             if is_missing && now >= *view.resubmitted_at.get_or_insert(now) + RESUBMISSION_INTERVAL {
@@ -545,7 +547,8 @@ impl Tracker {
             _ => None,
         });
         // An incoming member has only what 3 of the former ones had saved before they acknowledged its replacement.
-        let reports = self.views.iter().filter_map(|view| Some((view.saved_effect?, view.member_generation)));
+        // An epoch between those of two reports may lack the command, and outranks the earlier disk.
+        let reports = self.views.iter().filter_map(|view| Some((view.saved_effect?, view.saved_in)));
         let saved_effect = find_shared_value(reports, QUORUM_SIZE).map(|(effect, _)| effect);
         let distant_period = self.attempt.as_ref()?.distant_period;
         let is_final = |effect: &Effect| *effect != Effect::Pending || distant_period.is_some();

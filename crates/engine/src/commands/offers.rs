@@ -241,7 +241,7 @@ impl CommandOffers {
         let mut has_new_command = false;
         match self.mailbox.statuses[index].try_lock() {
             Ok(mut status) => status.certified.copy_state(program, period, is_reset, state),
-            Err(_) if hash != commands.certified_hash => return false,
+            Err(_) if hash != commands.certified_hash || is_reset => return false,
             Err(_) => {}
         }
         if std::mem::replace(&mut commands.certified_hash, hash) != hash {

@@ -143,6 +143,31 @@ fn the_three_reports_of_a_success_are_of_one_generation_of_the_members() {
 }
 
 #[test]
+fn the_three_reports_of_a_success_are_of_one_epoch() {
+    let now = Instant::now();
+    let ((mut tracker, command), mut first) = (create_tracker(create_request(), now), CommandState::default());
+    apply_command(&mut first, &command);
+    let later = &CommandState { epoch: FIRST_PERIOD + 100, ..first.clone() };
+    let reports = [
+        (0, &first, &first, false),
+        (1, &first, &first, true),
+        (2, later, &first, false),
+        (3, &first, &first, false),
+        (1, later, later, false),
+        (2, later, later, false),
+        (0, later, later, false),
+    ];
+    let outcomes = reports.map(|(replica, certified, saved, is_epoch_start)| {
+        assert!(tracker.find_poll_time(replica, now).is_some());
+        let view = create_view(certified, saved, later.epoch).map(|view| LoopView { is_epoch_start, ..view });
+        tracker.store_state(replica, view, now);
+        find_outcome(&mut tracker, now)
+    });
+    assert_eq!(outcomes.iter().position(Option::is_some), Some(reports.len() - 1), "{outcomes:?}");
+    assert!(matches!(outcomes.last(), Some(Some(Outcome::InEffect { .. }))), "{outcomes:?}");
+}
+
+#[test]
 fn success_needs_three_replicas_that_have_saved_the_effect() {
     for (certified_count, saved_count) in [(1, 1), (2, 2), (4, 2), (3, 3)] {
         let now = Instant::now();
