@@ -154,13 +154,15 @@ pub(crate) fn insert_parameters(
     parameters: &[Parameter],
     profiles: &[&LoopProfile],
 ) -> Vec<Condition> {
+    let mut causes = Vec::from_iter(conditions.iter_mut().map(|it| &mut it.cause).filter(|cause| cause.contains('{')));
     for (index, Parameter { name, default, .. }) in parameters.iter().enumerate() {
         let mut values = profiles.iter().map(|profile| profile.parameter_set.values[index]);
         let first_value = values.next().unwrap_or(*default);
         let text = if values.all(|value| value == first_value) { first_value.to_string() } else { name.clone() };
-        conditions
-            .iter_mut()
-            .for_each(|condition| condition.cause = condition.cause.replace(&format!("{{{name}}}"), &text));
+        let placeholder = format!("{{{name}}}");
+        for cause in causes.iter_mut().filter(|cause| cause.contains(&placeholder)) {
+            **cause = cause.replace(&placeholder, &text);
+        }
     }
     conditions
 }

@@ -16,14 +16,17 @@ fn format_site_row(site_id: &str, first_loop_id: LoopId, period_ns: Time) -> Str
 
 /// `text` has the rows before those of the channels.
 fn hash_rows(mut text: String, description: &Description) -> u32 {
+    // A starting replica does this for each device node, so no row is formatted or allocated.
+    text.reserve(64 * (description.channels.len() + description.setpoints.len()));
     for (source_index, source) in description.sources.iter().enumerate() {
+        let row_start = format!("channel\t{source_index}\t");
         for channel in source.channel_indexes.iter().map(|&index| &description.channels[index]) {
             let feedback = channel.feedback_setpoint.map_or_else(String::new, |index| format!("\t{index}"));
-            text += &format!("channel\t{source_index}\t{}\t{}{feedback}\n", channel.name, channel.unit);
+            text.extend([&row_start, &channel.name, "\t", &channel.unit, &feedback, "\n"]);
         }
     }
     for setpoint in &description.setpoints {
-        text += &format!("setpoint\t{}\t{}\n", setpoint.name, setpoint.unit);
+        text.extend(["setpoint\t", &setpoint.name, "\t", &setpoint.unit, "\n"]);
     }
     u32::from_le_bytes(*Digest::compute(&[text.as_bytes()]).0.first_chunk().expect("a digest has over 4 bytes"))
 }

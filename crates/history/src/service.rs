@@ -96,6 +96,8 @@ impl Sampler {
     }
 
     fn run_until_stopped(mut self) {
+        // This allocates the queues, which takes milliseconds, while the replica goes on starting.
+        self.take_samples();
         while !self.history.is_stopping() {
             park_timeout(POLL_INTERVAL);
             self.take_samples();
@@ -141,8 +143,7 @@ impl History {
             is_complete: false.into(),
         });
         let (formats, spare) = Default::default();
-        let mut sampler = Sampler { history: history.clone(), configuration, formats, loop_count: 0, spare };
-        sampler.take_samples();
+        let sampler = Sampler { history: history.clone(), configuration, formats, loop_count: 0, spare };
         let mut threads = HistoryThreads { history: history.clone(), threads: Vec::new() };
         threads.threads.push(quorumloop_node::spawn_service_thread("sampler", move || sampler.run_until_stopped())?);
         threads.threads.push(quorumloop_node::spawn_service_thread("history", move || history.write_until_stopped())?);

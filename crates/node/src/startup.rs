@@ -3,6 +3,7 @@
 use crate::saved_periods::PeriodWriter;
 use crate::saving::{SavedData, WriteRequest};
 use crate::system::heap::reserve_whole_heaps;
+use crate::system::memory_lock::load_locked_program;
 use crate::{
     CheckpointFile, CurrentHost, Network, NetworkError, RecordRings, Runtime, SavedPeriods, Scheduling, StorageError,
     StoredState, SystemHost, draw_random_bytes, load_stored_state, set_idle_policy,
@@ -13,8 +14,10 @@ use quorumloop_wire::{NodeId, SecretKey};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io;
 use std::net::SocketAddr;
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread::Builder;
 
 /// The sockets of a replica of about 1,300 sites that each have a shard.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 8192;
@@ -94,14 +97,19 @@ impl OpenNode {
         let nonce_seed = u128::from_le_bytes(draw_random_bytes()?);
         let mut node = Node::new(cluster.clone(), node_id, secret_key, worker_count, nonce_seed)?;
         node.network_count = addresses.len();
-        let network = Network::open(&node, addresses)?;
         let (checkpoint_path, mut stored) = (CheckpointFile::get_path(data_directory), StoredState::default());
         let periods_path = SavedPeriods::get_path(data_directory);
-        // Only a replica can be without a shard.
-        if node.get_shards().all(|shard| shard.replicas.contains(&node_id)) {
-            stored = load_stored_state(&mut node, data_directory, settings.release_context)
-                .map_err(|cause| StartupError::Storage { path: checkpoint_path, cause })?;
-        }
+        // With many sites, the sockets take as long as the stored state, which changes no file.
+        let network = std::thread::scope(|scope| {
+            let socket_node = node.clone();
+            let sockets = Builder::new().spawn_scoped(scope, move || Network::open(&socket_node, addresses))?;
+            // Only a replica can be without a shard.
+            if node.get_shards().all(|shard| shard.replicas.contains(&node_id)) {
+                stored = load_stored_state(&mut node, data_directory, settings.release_context)
+                    .map_err(|cause| StartupError::Storage { path: checkpoint_path, cause })?;
+            }
+            Ok::<_, StartupError>(sockets.join().unwrap_or_else(|panic| resume_unwind(panic))?)
+        })?;
         let period_writer = PeriodWriter::new(periods_path, cluster.id);
         let host = SystemHost::new(&node, network, rings)?;
         Ok(Self { current_host: CurrentHost::new(&host), host, stored, has_idle_background: false, period_writer })
@@ -133,6 +141,7 @@ impl OpenNode {
             runtime.start_saving(SavedData { file, needs_write, timelines }, write_files, report_disk)?;
         }
         // These take up to 2 ms per MB, so a replica votes first; see `journal/startup.md`.
+        load_locked_program();
         self.host.run_deferred_allocation();
         self.host.get_rings().touch_pages();
         Ok(runtime)

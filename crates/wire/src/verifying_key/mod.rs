@@ -44,6 +44,12 @@ fn share_tables(bytes: [u8; 32], key: EdwardsPoint) -> Arc<dyn Tables> {
     })
 }
 
+/// True if the coordinate y in `encoding` is below 2^255 - 19. Compressing the point again would take an inversion.
+fn has_reduced_coordinate(encoding: [u8; 32]) -> bool {
+    let [low, middle @ .., high] = encoding;
+    low < 0xed || middle != [0xff; 30] || high & 0x7f != 0x7f
+}
+
 /// An Ed25519 public key.
 pub struct VerifyingKey {
     bytes: [u8; 32],
@@ -55,8 +61,9 @@ pub struct VerifyingKey {
 impl VerifyingKey {
     /// Refuses a key that is not the canonical encoding of a point, and one of small order, for which anyone can sign.
     pub fn new(node_id: NodeId, key: &PublicKey) -> Result<Self, KeyError> {
-        let encoding = CompressedEdwardsY(key.signing);
-        let point = encoding.decompress().filter(|point| !point.is_small_order() && point.compress() == encoding);
+        let encoding = Some(CompressedEdwardsY(key.signing)).filter(|it| has_reduced_coordinate(it.0));
+        // The only other encodings that are not canonical have x = 0 with a sign, and those points have a small order.
+        let point = encoding.and_then(|it| it.decompress()).filter(|point| !point.is_small_order());
         let parts = point.zip(ParsedPublicKey::new(&ED25519, key.signing).ok());
         let (point, parsed) = parts.ok_or(KeyError::InvalidPublicKey(node_id))?;
         Ok(Self { bytes: key.signing, point, parsed, tables: OnceLock::new() })
@@ -84,6 +91,24 @@ mod tests {
 
     fn create_scalar(seed: &[u8]) -> Scalar {
         Scalar::from_bytes_mod_order_wide(&Sha512::digest(seed).into())
+    }
+
+    /// All encodings that are not canonical are among these.
+    #[test]
+    fn a_key_is_accepted_exactly_if_it_is_canonical_and_of_large_order() {
+        let mut verdict_counts = [0, 0];
+        for (middle, high) in [(0xff, 0x7f), (0xff, 0xff), (0xff, 0x7e), (0xfe, 0x7f), (0, 0), (0, 0x80)] {
+            for low in 0..=u8::MAX {
+                let mut signing = [middle; 32];
+                (signing[0], signing[31]) = (low, high);
+                let Some(point) = CompressedEdwardsY(signing).decompress() else { continue };
+                let expected = !point.is_small_order() && point.compress().0 == signing;
+                let result = VerifyingKey::new(0, &PublicKey { signing, exchange: [0; 32] });
+                assert_eq!(result.is_ok(), expected, "signing={signing:02x?}");
+                verdict_counts[usize::from(expected)] += 1;
+            }
+        }
+        assert!(verdict_counts.iter().all(|&count| count > 20), "verdict_counts={verdict_counts:?}");
     }
 
     /// Each scalar has one byte in all positions, so together they use every entry of both tables with both signs.
