@@ -7,6 +7,6 @@ mod comparison;
 mod fixture;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    _ = fixture::load_module(bytes);
+    fixture::list_compilers().for_each(|compiler| _ = fixture::load_module(bytes, compiler));
     comparison::compare_generated_module(bytes, &mut Default::default());
 });

@@ -13,6 +13,7 @@ mod closed_loop;
 pub mod commands;
 mod control_law;
 mod conversion;
+mod deferred_optimization;
 mod erased_controller;
 mod failed_steps;
 mod isolation;
@@ -42,6 +43,7 @@ pub use closed_loop::ClosedLoop;
 pub use commands::{COMMAND_SOURCE, CommandError, CommandFrame, CommandValues};
 pub use control_law::FEEDBACK_AGE_MAX;
 pub use conversion::{ControllerIdentity, ControllerRevision, Conversion, ConversionError, Retention};
+pub use deferred_optimization::{DeferredOptimization, defer_optimization};
 pub use isolation::{INITIALIZATION_TIMEOUT, StepRunner, start_fork_server};
 pub use library::{LIBRARY_MAGIC, LibraryError, MODULE_MAGIC};
 pub use loop_time::{

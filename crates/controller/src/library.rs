@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+use crate::module_interface::LoadError;
 use crate::{Registration, Registry};
 
 /// The first bytes of a WebAssembly module.
@@ -21,7 +22,7 @@ pub struct LibraryError {
     pub path: PathBuf,
     /// Why it was refused.
     pub reason: String,
-    /// The system's error number, if the file could not be read.
+    /// The system's error number, if the host has failed to read or to compile the file.
     pub read_errno: Option<i32>,
 }
 
@@ -37,14 +38,14 @@ fn read_library(path: &Path) -> io::Result<(Vec<u8>, bool)> {
 }
 
 #[cfg(feature = "modules")]
-fn load_module(bytes: &[u8]) -> Result<Registration, String> {
+fn load_module(bytes: &[u8]) -> Result<Registration, LoadError> {
     const _: () = assert!(MODULE_READ_SIZE_MAX > quorumloop_sandbox::MODULE_SIZE_MAX as u64);
-    Registration::load_module(bytes, &crate::ModuleCache::from_environment())
+    crate::module::load_registration(bytes, &crate::ModuleCache::from_environment())
 }
 
 #[cfg(not(feature = "modules"))]
-fn load_module(_bytes: &[u8]) -> Result<Registration, String> {
-    Err("it is a WebAssembly module, but this program was built without the feature `modules`".into())
+fn load_module(_bytes: &[u8]) -> Result<Registration, LoadError> {
+    Err(String::from("it is a WebAssembly module, but this program was built without the feature `modules`").into())
 }
 
 #[expect(unsafe_code, reason = "this is the C boundary")]
@@ -56,13 +57,14 @@ impl Registration {
     /// It must implement `include/quorumloop.h`, and be trusted like the program's own code. So `path` must come from
     /// the user, and never from a peer or a recording.
     pub unsafe fn load_library(path: &Path) -> Result<Self, LibraryError> {
-        let create_error = |reason, read_errno| LibraryError { path: path.to_owned(), reason, read_errno };
-        let result = match read_library(path).map_err(|error| create_error(error.to_string(), error.raw_os_error()))? {
+        let create_error =
+            |LoadError { reason, errno }| LibraryError { path: path.to_owned(), reason, read_errno: errno };
+        let result = match read_library(path).map_err(|error| create_error(error.into()))? {
             (bytes, true) => load_module(&bytes),
             // SAFETY: the caller vouches for the library.
-            (image, false) => unsafe { crate::c_library::load_registration(image, false) },
+            (image, false) => unsafe { crate::c_library::load_registration(image, false) }.map_err(LoadError::from),
         };
-        result.map_err(|reason| create_error(reason, None))
+        result.map_err(create_error)
     }
 
     /// As [`Self::load_library`], for the contents of such a file. A library gets no plant, and is unloaded with its last program.
@@ -71,7 +73,7 @@ impl Registration {
     /// Unless `bytes` start with [`MODULE_MAGIC`], they run as native code. So the user must have supplied them, or their hash.
     pub unsafe fn load_artifact(bytes: &[u8]) -> Result<Self, String> {
         match bytes.starts_with(MODULE_MAGIC) {
-            true => load_module(bytes),
+            true => load_module(bytes).map_err(|error| error.reason),
             // SAFETY: the caller vouches for the library.
             false => unsafe { crate::c_library::load_registration(bytes.into(), true) },
         }

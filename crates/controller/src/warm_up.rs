@@ -192,6 +192,14 @@ pub(crate) fn iterate_first_steps(law: &ControlLaw, warm_up: WarmUp) -> impl Ite
     })
 }
 
+/// Passes the arguments of the first steps of normal operation to `step`, unless the controller has no state for them.
+#[cfg(feature = "modules")]
+pub(crate) fn visit_first_steps(law: &ControlLaw, period_ns: i64, mut step: impl FnMut(&mut [u8], &Input, &mut [f32])) {
+    let mut synthetic_loop = SyntheticLoop::new(law, period_ns);
+    // The first step may only initialize the state.
+    _ = catch_panic(|| (0..2).for_each(|index| synthetic_loop.advance_loop(index, &mut step)));
+}
+
 /// Executes the synthetic steps of `episode` in this process with `profile`, and returns a hash of their results.
 pub(crate) fn hash_synthetic_steps(law: &ControlLaw, profile: &LoopProfile, period_ns: i64, episode: u32) -> u64 {
     let mut synthetic_loop = SyntheticLoop { profile, ..SyntheticLoop::new(law, period_ns) };

@@ -24,6 +24,10 @@ fn compute_digest(name: &str, value: &[u8]) -> [u8; DIGEST_SIZE] {
     Sha256::new().chain_update(name).chain_update(value).finalize().into()
 }
 
+fn format_entry_name(key: &str) -> String {
+    hex::encode(Sha256::digest(key))
+}
+
 impl Cache {
     /// Returns the cache in `directory`, which is created on first use.
     pub fn new(directory: PathBuf) -> Self {
@@ -41,10 +45,15 @@ impl Cache {
         Self { directory }
     }
 
+    /// Returns the value that this user has stored for `key`.
+    pub fn find_value(&self, key: &str) -> Option<Vec<u8>> {
+        read_entry(self.directory.as_ref()?, &format_entry_name(key))
+    }
+
     /// Returns the value that this user has stored for `key`, or else stores and returns that of `compute_value`.
     pub fn get_value<E>(&self, key: &str, compute_value: impl FnOnce() -> Result<Vec<u8>, E>) -> Result<Vec<u8>, E> {
         let Some(directory) = &self.directory else { return compute_value() };
-        let name = hex::encode(Sha256::digest(key));
+        let name = format_entry_name(key);
         if let Some(value) = read_entry(directory, &name) {
             return Ok(value);
         }

@@ -15,7 +15,7 @@ mod rewriter;
 mod snapshot;
 
 pub use cache::Cache;
-pub use code::{Code, compile_module, hash_compiler};
+pub use code::{Code, Compiler, compile_module, hash_compiler};
 pub use instance::{CallError, CallResult, Instance, Return};
 pub use layout::{MEMORY_SIZE_MAX, WASM_PAGE_SIZE};
 pub use resumable::{ResumableCall, ResumableInstance};

@@ -2,7 +2,7 @@
 
 use super::fixture::{PERIOD_NS, load_module};
 use crate::fixture::run_binary;
-use quorumloop_controller::{Registration, Registry};
+use quorumloop_controller::{Registration, Registry, defer_optimization};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -69,11 +69,13 @@ fn the_inverter_gives_the_bits_of_the_native_one_over_the_recorded_grid_events()
 fn the_inverter_has_the_states_of_the_native_one_through_every_event_and_command() {
     let mut registry = Registry::default();
     quorumloop_inverter::register_controllers(&mut registry);
-    let (native, module): (&Registration, _) =
-        (registry.get("inverter").unwrap(), load_module(&build_inverter()).program);
+    let (native, path): (&Registration, _) = (registry.get("inverter").unwrap(), build_inverter());
+    let (module, (baseline, optimization)) =
+        (load_module(&path).program, defer_optimization(|| load_module(&path).program));
+    assert!(!optimization.is_empty(), "a replica without a cache would wait for the optimizing compiler");
     assert_eq!(module.get_description(), native.program.get_description());
     for (index, kind) in (0..).zip(&native.event_kinds) {
-        let mut closed_loops = [&native.program, &module].map(|program| {
+        let mut closed_loops = [&native.program, &module, &baseline].map(|program| {
             let plant = native.create_plant(&quorumloop::PlantSettings { loop_id: index, seed: 1, noise_scale: 1.0 });
             quorumloop::ClosedLoop::new(program.clone(), plant, index, PERIOD_NS)
         });
@@ -87,8 +89,10 @@ fn the_inverter_has_the_states_of_the_native_one_through_every_event_and_command
                 }
                 closed_loop.run_period().unwrap();
             }
-            let [left, right] = &closed_loops;
-            assert!(left.state == right.state && left.applied == right.applied, "{kind}, period {period}");
+            let [expected, others @ ..] = &closed_loops;
+            for other in others {
+                assert!(other.state == expected.state && other.applied == expected.applied, "{kind}, period {period}");
+            }
         }
     }
 }
@@ -99,17 +103,6 @@ fn the_inverter_passes_check_controller() {
     let path = build_inverter();
     let report = run_binary(Path::new(ROOT), &format!("check-controller {} --budget-us 100000", path.display()), 0);
     assert!(report.contains("PASS"), "{report}");
-}
-
-/// A replica without a cached module votes only after this.
-#[test]
-#[ignore = "needs Rust's wasm32 target"]
-#[should_panic(expected = "expected at most 50")]
-fn known_issue_the_inverter_is_compiled_within_the_periods_of_a_rejoin() {
-    let (path, started_at) = (build_inverter(), std::time::Instant::now());
-    load_module(&path);
-    let period_count = started_at.elapsed().as_nanos() / PERIOD_NS as u128;
-    assert!(period_count <= 50, "loading took {period_count} periods, expected at most 50");
 }
 
 /// The commands of docs/tutorial.md.

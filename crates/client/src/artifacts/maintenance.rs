@@ -6,7 +6,8 @@ use anyhow::Result;
 use quorumloop_alarm::AlarmKind;
 use quorumloop_configuration::apply::read_artifact_file;
 use quorumloop_controller::commands::{Action, CommandState};
-use quorumloop_controller::{ArtifactHash, ProgramArtifact};
+use quorumloop_controller::{ArtifactHash, ProgramArtifact, defer_optimization};
+use quorumloop_engine::Node;
 use quorumloop_node::CheckpointFile;
 use quorumloop_wire::{Certificate, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,6 +55,17 @@ fn list_stored_artifacts(context: &ServiceContext) -> Vec<ArtifactHash> {
     states.flat_map(|state| cluster.program.get_command_state(state).list_artifacts()).collect()
 }
 
+/// Calls `load` for controllers that the loops already need, so a module does not wait for the optimizing compiler.
+fn load_running_controllers<T>(node: &Node, load: impl FnOnce() -> T) -> T {
+    let ((result, mut optimization), cluster) = (defer_optimization(load), &node.cluster);
+    let (period_ns, loop_count) = (cluster.settings.timing.period_ns, cluster.count_loops_of(node.get_id()));
+    optimization.finish_slow_modules(period_ns, loop_count, node.worker_count);
+    if let Err(error) = optimization.start_thread() {
+        tracing::warn!("a deployed module keeps its slower baseline code: {error}");
+    }
+    result
+}
+
 /// Compiles what the stored states name, so that the first steps find it. The thread runs until the process exits.
 pub(super) fn start_maintenance(store: Arc<ArtifactStore>, context: ServiceContext) -> Result<()> {
     let node = (context.read_node)();
@@ -65,7 +77,8 @@ pub(super) fn start_maintenance(store: Arc<ArtifactStore>, context: ServiceConte
         alarm_cause: None,
     };
     let hashes = maintenance.list_named_artifacts().0.into_keys().chain(list_stored_artifacts(&maintenance.context));
-    BTreeSet::from_iter(hashes).into_iter().for_each(|hash| _ = maintenance.store.load_artifact(hash));
+    let hashes = BTreeSet::from_iter(hashes);
+    load_running_controllers(&node, || hashes.into_iter().for_each(|hash| _ = maintenance.store.load_artifact(hash)));
     let handle = quorumloop_node::spawn_service_thread("artifacts", move || {
         loop {
             maintenance.update_artifacts();
@@ -144,7 +157,8 @@ impl Maintenance {
         let mut files = BTreeMap::new();
         if let Some(controller_hash) = ProgramArtifact::decode(&bytes).and_then(|artifact| artifact.setup.controller) {
             let file = self.read_artifact(controller_hash, peers)?;
-            self.store.compile_artifact(controller_hash, &file.0)?;
+            let node = (self.context.read_node)();
+            load_running_controllers(&node, || self.store.compile_artifact(controller_hash, &file.0))?;
             files.insert(controller_hash, file);
         }
         self.store.compile_artifact(hash, &bytes)?;

@@ -19,7 +19,7 @@ pub static SOCKET: OnceLock<OwnedFd> = OnceLock::new();
 #[derive(Serialize, Deserialize)]
 pub enum Task<'a> {
     /// The child replaces the file's contents with the result, and closes its socket.
-    Compile { rewritten: &'a [u8] },
+    Compile { rewritten: &'a [u8], is_baseline: bool },
     /// The child loads the library and becomes its zygote.
     Zygote { image: &'a [u8], period_ns: i64, offsets: [usize; 3], warm_up: Option<WarmUp> },
 }
@@ -47,8 +47,11 @@ fn start_task(task: &Task) -> Option<(OwnedFd, File)> {
 
 /// Returns the machine code of `rewritten` or the reason why it has none, unless there is no server.
 #[cfg(feature = "modules")]
-pub fn request_compilation(rewritten: &[u8]) -> Option<Result<Vec<u8>, String>> {
-    let (socket, mut file) = start_task(&Task::Compile { rewritten })?;
+pub fn request_compilation(
+    rewritten: &[u8],
+    is_baseline: bool,
+) -> Option<Result<Vec<u8>, crate::module_interface::LoadError>> {
+    let (socket, mut file) = start_task(&Task::Compile { rewritten, is_baseline })?;
     rustix::io::retry_on_intr(|| rustix::io::read(&socket, &mut [0])).ok()?;
     postcard::from_bytes(&read_contents(&mut file).ok()?).ok()
 }

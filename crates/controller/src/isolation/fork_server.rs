@@ -51,10 +51,12 @@ fn run_task(socket: OwnedFd, mut file: File) -> io::Result<()> {
     file.set_len(0)?;
     match postcard::from_bytes(&bytes).map_err(io::Error::other)? {
         #[cfg(feature = "modules")]
-        Task::Compile { rewritten } => {
+        Task::Compile { rewritten, is_baseline } => {
+            use quorumloop_sandbox::Compiler;
+            let compiler = if is_baseline { Compiler::Baseline } else { Compiler::Optimizing };
             // SAFETY: this installs no handler, and lets this process wait for the compiler's.
             unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
-            super::fork_requests::write_contents(&mut file, &crate::module::compile_in_child(rewritten))
+            super::fork_requests::write_contents(&mut file, &crate::module::compile_in_child(rewritten, compiler))
         }
         #[cfg(not(feature = "modules"))]
         Task::Compile { .. } => Ok(()),

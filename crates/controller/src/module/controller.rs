@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use quorumloop_controller_api::module_abi::{Declaration, Function, Header};
 use quorumloop_sandbox::Snapshot;
 
+use super::baseline::{BASELINE_TIMEOUT, Optimizer};
 use super::exchange::{
     AGE_LIMITS, COMMAND, COMMAND_RANGES, DATA, DATA_SIZE_MAX, INSTANCE_ERROR, PARAMETERS, PLAUSIBLE_RANGES, SETPOINTS,
     STATE, VALUES,
@@ -20,10 +21,10 @@ use super::{INITIALIZATION_FUEL, ModuleCache, QUERY_FUEL, RULE_VERSION, compute_
 use crate::control_law::ControlLaw;
 use crate::erased_controller::{CodeIdentity, ErasedController};
 use crate::isolation::lock_mutex;
-use crate::module_interface::{Module, ModuleRunner};
+use crate::module_interface::{LoadError, Module, ModuleRunner};
 use crate::{
-    Condition, Indicator, Input, LoopLimits, ModuleHash, ModuleProbe, Parameter, StepError, StoredState, ValueName,
-    math,
+    Condition, INITIALIZATION_TIMEOUT, Indicator, Input, LoopLimits, ModuleHash, ModuleProbe, Parameter, StepError,
+    StoredState, ValueName, math,
 };
 
 type StepImage = Result<Arc<Image>, StepError>;
@@ -31,12 +32,14 @@ type StepImage = Result<Arc<Image>, StepError>;
 #[derive(Clone)]
 pub struct ModuleController {
     hash: ModuleHash,
-    declaration: Declaration,
+    pub declaration: Declaration,
     /// After the initialization. Every function but the step starts from it.
     image: Arc<Image>,
     /// By the length of the period: with the tables that the module fills for it.
     step_images: Arc<Mutex<BTreeMap<i64, StepImage>>>,
     cache: ModuleCache,
+    /// Present if `image` has baseline code.
+    pub optimizer: Option<Arc<Optimizer<Self>>>,
 }
 
 /// The callers of these functions catch a panic, as that of a native controller.
@@ -46,7 +49,16 @@ fn unwrap_result<T>(result: Result<T, StepError>) -> T {
 
 impl ModuleController {
     pub fn new(hash: ModuleHash, declaration: Declaration, image: Arc<Image>, cache: ModuleCache) -> Self {
-        Self { hash, declaration, image, step_images: Arc::default(), cache }
+        Self { hash, declaration, image, step_images: Arc::default(), cache, optimizer: None }
+    }
+
+    fn find_optimized(&self) -> Option<&Self> {
+        self.optimizer.as_ref()?.find_optimized()
+    }
+
+    /// Returns the initialized module with the fastest code so far.
+    pub fn get_image(&self) -> &Arc<Image> {
+        &self.find_optimized().unwrap_or(self).image
     }
 
     pub fn check_initial_states(&self) -> Result<(), String> {
@@ -65,7 +77,7 @@ impl ModuleController {
         state: &mut [u8],
     ) -> Result<(), StepError> {
         let layout = &self.image.layout;
-        self.image.use_instance(|instance| {
+        self.get_image().use_instance(|instance| {
             layout.write_header(instance, &Header { loop_id, ..layout.header });
             layout.write_field(instance, STATE, state);
             layout.call_function(instance, function, fuel_limit)?;
@@ -80,7 +92,7 @@ impl ModuleController {
         let (argument, data_size) = (version.unwrap_or(u32::MAX), bytes.len() as u32);
         let header = Header { loop_id, argument, stored_period_ns, period_ns, data_size, ..layout.header };
         bytes.len() <= DATA_SIZE_MAX
-            && unwrap_result(self.image.use_instance(|instance| {
+            && unwrap_result(self.get_image().use_instance(|instance| {
                 layout.write_header(instance, &header);
                 layout.write_field(instance, DATA, bytes);
                 layout.write_field(instance, STATE, state);
@@ -90,6 +102,9 @@ impl ModuleController {
     }
 
     fn get_step_image(&self, period_ns: i64) -> Result<Arc<Image>, TableError> {
+        if let Some(optimized) = self.find_optimized() {
+            return optimized.get_step_image(period_ns);
+        }
         if !self.declaration.has_preparation {
             return Ok(self.image.clone());
         }
@@ -98,7 +113,13 @@ impl ModuleController {
             return image.clone().map_err(TableError::Module);
         }
         let key = format!("tables {:02x?} rules {RULE_VERSION} period {period_ns}", self.hash);
-        let bytes = self.cache.get_value(&key, || compute_tables(&self.image, period_ns).map(|it| it.encode_bytes()));
+        let timeout = if self.optimizer.is_some() { BASELINE_TIMEOUT } else { INITIALIZATION_TIMEOUT };
+        let bytes =
+            self.cache.get_value(&key, || compute_tables(&self.image, period_ns, timeout).map(|it| it.encode_bytes()));
+        if let (Err(TableError::Module(StepError::Timeout)), Some(optimizer)) = (&bytes, &self.optimizer) {
+            let optimized = optimizer.optimize_code().map_err(|error| io::Error::other(error.reason))?;
+            return optimized.get_step_image(period_ns);
+        }
         if let Err(TableError::Module(error)) = &bytes {
             images.insert(period_ns, Err(error.clone()));
         }
@@ -121,12 +142,29 @@ impl Module for ModuleController {
 
     fn create_runner(&self, law: Arc<ControlLaw>, period_ns: i64) -> io::Result<Arc<dyn ModuleRunner>> {
         let image = self.get_step_image(period_ns).map_err(io::Error::other)?;
-        Ok(Arc::new(Runner::new(law, image, compute_step_fuel(period_ns))?))
+        let runner = Arc::new(Runner::new(law.clone(), image, period_ns)?);
+        match &self.optimizer {
+            Some(optimizer) => optimizer.wrap_runner(runner, law, period_ns),
+            None => Ok(runner),
+        }
     }
 
     fn create_probe(&self, law: Arc<ControlLaw>, period_ns: i64) -> io::Result<Box<dyn ModuleProbe>> {
         let image = self.get_step_image(period_ns).map_err(io::Error::other)?;
         Ok(Box::new(Probe::new(law, &image, compute_step_fuel(period_ns))?))
+    }
+
+    fn prepare_calls(&self, thread_count: usize) -> io::Result<()> {
+        let layout = &self.image.layout;
+        // This takes the page faults of the stack and the exchange buffer.
+        self.get_image().reserve_instances(thread_count, |instance| {
+            layout.write_header(instance, &layout.header);
+            _ = layout.call_function(instance, Function::InitialState, QUERY_FUEL);
+        })
+    }
+
+    fn optimize_code(&self) -> Result<(), LoadError> {
+        self.optimizer.iter().try_for_each(|optimizer| optimizer.optimize_code().map(drop))
     }
 }
 
@@ -217,7 +255,7 @@ impl ErasedController for ModuleController {
 
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
         let layout = &self.image.layout;
-        unwrap_result(self.image.use_instance(|instance| {
+        unwrap_result(self.get_image().use_instance(|instance| {
             layout.write_header(instance, &layout.header);
             layout.write_field(instance, VALUES, declared);
             layout.write_field(instance, SETPOINTS, held);
@@ -229,7 +267,7 @@ impl ErasedController for ModuleController {
 
     fn is_latching_command(&self, values: &[f32]) -> bool {
         let layout = &self.image.layout;
-        unwrap_result(self.image.use_instance(|instance| {
+        unwrap_result(self.get_image().use_instance(|instance| {
             layout.write_header(instance, &layout.header);
             layout.write_field(instance, COMMAND, values);
             Ok(layout.call_function(instance, Function::IsLatchingCommand, QUERY_FUEL)? != 0)
@@ -250,7 +288,7 @@ impl ErasedController for ModuleController {
 
     fn adapt_state(&self, state: &mut [u8], former_parameters: &[f64], parameters: &[f64]) {
         let layout = &self.image.layout;
-        unwrap_result(self.image.use_instance(|instance| {
+        unwrap_result(self.get_image().use_instance(|instance| {
             layout.write_header(instance, &layout.header);
             layout.write_field(instance, DATA, former_parameters);
             layout.write_field(instance, PARAMETERS, parameters);
@@ -264,7 +302,7 @@ impl ErasedController for ModuleController {
     fn apply_parameters(&self, parameters: &[f64], period_ns: i64, limits: LoopLimits) -> Result<(), String> {
         let layout = &self.image.layout;
         let mut ranges = [(COMMAND_RANGES, limits.command_ranges), (PLAUSIBLE_RANGES, limits.plausible_ranges)];
-        let result = self.image.use_instance(|instance| {
+        let result = self.get_image().use_instance(|instance| {
             layout.write_header(instance, &Header { period_ns, ..layout.header });
             layout.write_field(instance, PARAMETERS, parameters);
             layout.write_field(instance, AGE_LIMITS, limits.age_limits_ms);

@@ -31,6 +31,18 @@ impl Image {
         ResumableInstance::new(&self.code, self.snapshot.clone(), STEP_HEAP_SIZE)
     }
 
+    /// Adds unused instances until there are `instance_count`. A worker would need a large part of a period for one.
+    pub fn reserve_instances(&self, instance_count: usize, warm_up: impl Fn(&mut Instance)) -> io::Result<()> {
+        let missing_count = instance_count.saturating_sub(lock_mutex(&self.instances).len());
+        for _ in 0..missing_count {
+            let mut instance = self.create_instance()?;
+            warm_up(&mut instance);
+            instance.restore_snapshot();
+            lock_mutex(&self.instances).push(instance);
+        }
+        Ok(())
+    }
+
     /// Lends `function` an instance in the state of the snapshot.
     #[inline]
     pub fn use_instance<T>(

@@ -3,6 +3,7 @@
 //! A result then depends only on the module, the period, the parameters, the state and the input. A trap or exhausted fuel
 //! fails the step alike on every replica. `journal/controller-modules.md` has the alternatives and the measurements.
 
+mod baseline;
 mod compilation;
 mod controller;
 mod exchange;
@@ -14,6 +15,7 @@ mod runner;
 mod tables;
 
 pub(crate) use compilation::compile_in_child;
+pub(crate) use loading::load_registration;
 pub use quorumloop_sandbox::Cache as ModuleCache;
 
 /// Increase it when the sandbox's rules stay, but a step can have another result: with other limits below, or another snapshot.

@@ -10,11 +10,13 @@ use std::sync::{Arc, Mutex};
 use quorumloop_controller_api::module_abi::Function;
 use quorumloop_sandbox::{CallResult, Instance, ResumableCall, ResumableInstance};
 
+use super::compute_step_fuel;
 use super::exchange::INSTANCE_ERROR;
 use super::image::Image;
 use crate::control_law::ControlLaw;
 use crate::isolation::{execute_in_sequence, lock_mutex, read_monotonic_time};
 use crate::module_interface::ModuleRunner;
+use crate::warm_up::visit_first_steps;
 use crate::{Input, LoopProfile, Preemption, Step, StepError, StepLimits, Suspension};
 
 /// The fuel of a step's first attempt, which lasts 5 to 20 microseconds.
@@ -71,10 +73,15 @@ pub struct Runner {
 }
 
 impl Runner {
-    pub fn new(law: Arc<ControlLaw>, image: Arc<Image>, fuel_limit: u64) -> io::Result<Self> {
+    pub fn new(law: Arc<ControlLaw>, image: Arc<Image>, period_ns: i64) -> io::Result<Self> {
         let spares = (0..SPARE_COUNT).map(|_| image.create_resumable_instance()).collect::<io::Result<Vec<_>>>()?;
-        let worker =
-            Worker { instance: image.create_instance()?, saved_state: vec![0; law.state_size], was_slow: false };
+        let (mut instance, fuel_limit) = (image.create_instance()?, compute_step_fuel(period_ns));
+        // The worker's first step would otherwise take these page faults, in a period that also switches its loops.
+        visit_first_steps(&law, period_ns, |state, input, setpoints| {
+            _ = image.layout.execute_step(&mut instance, QUICK_STEP_FUEL, (state, input, setpoints));
+            instance.restore_snapshot();
+        });
+        let worker = Worker { instance, saved_state: vec![0; law.state_size], was_slow: false };
         let shared = Arc::new(SharedParts { law, image, fuel_limit, idle_instances: spares.into() });
         Ok(Self { shared, worker: worker.into(), is_interrupted: false.into() })
     }

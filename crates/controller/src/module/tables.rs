@@ -10,15 +10,15 @@ use quorumloop_sandbox::{MEMORY_SIZE_MAX, ResumableInstance, Snapshot};
 
 use super::INITIALIZATION_FUEL;
 use super::image::Image;
+use crate::StepError;
 use crate::warm_up::read_thread_time;
-use crate::{INITIALIZATION_TIMEOUT, StepError};
 
 /// Returns the snapshot from which steps with a period of `period_ns` start.
-pub fn compute_tables(image: &Image, period_ns: i64) -> Result<Snapshot, TableError> {
+pub fn compute_tables(image: &Image, period_ns: i64, timeout: i64) -> Result<Snapshot, TableError> {
     let mut resumable = ResumableInstance::new(&image.code, image.snapshot.clone(), MEMORY_SIZE_MAX)?;
     image.layout.write_header(&mut resumable.instance, &Header { period_ns, ..image.layout.header });
     // Fuel alone bounds the time only loosely.
-    let ends_at = read_thread_time() + INITIALIZATION_TIMEOUT;
+    let ends_at = read_thread_time() + timeout;
     let call = resumable.start_call(Function::PrepareModule as u32, INITIALIZATION_FUEL);
     let output = call.continue_call(|| read_thread_time() >= ends_at);
     let (result, resumable) = output.map_err(|_| TableError::Module(StepError::Timeout))?;

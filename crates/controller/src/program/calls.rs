@@ -193,8 +193,10 @@ impl Program {
         }
     }
 
-    /// Starts the step processes in which `worker_count` workers convert or adapt states for this program, or compute its safe setpoints.
+    /// Creates the processes or instances in which `worker_count` workers convert or adapt states, or compute safe setpoints.
     pub fn prepare_switches(&self, worker_count: usize) -> io::Result<()> {
+        // A thread that checks a request can hold one more instance.
+        self.module.iter().try_for_each(|module| module.prepare_calls(worker_count + 1))?;
         self.isolation.start_pools(if self.is_isolated() { worker_count } else { 0 })
     }
 

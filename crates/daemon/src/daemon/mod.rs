@@ -72,6 +72,7 @@ use quorumloop_wire::{LoopId, Time};
 use reload::Reloader;
 use roles::Role;
 use running_node::{Exit, RunningNode};
+use scheduling::plan_start;
 use serde::de::DeserializeOwned;
 use start_checks::ProgramChecks;
 use std::net::{SocketAddr, TcpListener};
@@ -125,7 +126,9 @@ impl Daemon {
     pub fn open(options: &DaemonOptions, kind: NodeKind, registry: &Registry) -> Result<Self> {
         reserve_descriptors();
         let (signals, created_at, opened_at) = (Signals::catch_signals()?, read_system_clock().now, Instant::now());
-        let configuration = Arc::new(startup_file::read_configuration(options, registry, || signals.is_stopping())?);
+        let (configuration, mut optimization) =
+            startup_file::read_configuration(options, kind, registry, || signals.is_stopping())?;
+        let configuration = Arc::new(configuration);
         let node = configuration.get_node_by_name(&options.name)?.clone();
         ensure!(node.kind == kind, "{} is not a node of the kind {kind}: use the command `{}`", node.name, node.kind);
         start_checks::check_configuration(&configuration, kind)?;
@@ -154,7 +157,7 @@ impl Daemon {
             .map_err(classify_system_error)?;
 
         let core_count = count_cores();
-        let (worker_count, scheduling) = plan_workers(&configuration, &node, core_count);
+        let (worker_count, scheduling) = plan_start(&configuration, &node, core_count, &mut optimization);
         let (cluster, node_id, addresses) = (&configuration.cluster, node.id, &peers.get_addresses());
         let list_recorded_layouts = &|| list_version_1_layouts(&configuration, data_directory);
         let settings = NodeSettings {
@@ -172,6 +175,7 @@ impl Daemon {
             Ok(()) => tracing::info!("memory is locked"),
             Err(error) => tracing::info!("memory is not locked: {error}"),
         }
+        optimization.start_thread().map_err(classify_system_error)?;
         let reloader = Reloader::new(&configuration, &node, secret_key, registry, data_directory);
         reloader.store_configuration(&configuration);
         Ok(Self {

@@ -2,6 +2,7 @@
 
 use crate::unit_costs::{LOOP_OVERHEAD, SHARD_OVERHEAD, measure_signing, scale_overhead};
 use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
+use quorumloop_controller::DeferredOptimization;
 use quorumloop_engine::{SLOW_STEP_DURATION, Timing, count_standby_workers};
 use quorumloop_node::{Polling, Scheduling};
 use quorumloop_wire::Time;
@@ -78,6 +79,20 @@ pub fn plan_workers(configuration: &Configuration, node: &NodeConfiguration, cor
         .unwrap_or_else(|| count_useful_workers(configuration, node, polling_count.max(1)));
     let polling = node.polling.unwrap_or(if worker_count <= polling_count { Polling::Busy } else { Polling::Sleep });
     (worker_count, Scheduling { polling, cores: node.cores.clone(), is_real_time: true })
+}
+
+/// As [`plan_workers`], for a node whose module may have baseline code. If that is too slow for the workers, it is optimized first.
+pub fn plan_start(
+    configuration: &Configuration,
+    node: &NodeConfiguration,
+    core_count: usize,
+    optimization: &mut DeferredOptimization,
+) -> (usize, Scheduling) {
+    let (cluster, plan) = (&configuration.cluster, plan_workers(configuration, node, core_count));
+    match optimization.finish_slow_modules(cluster.settings.timing.period_ns, cluster.count_loops_of(node.id), plan.0) {
+        true => plan_workers(configuration, node, core_count),
+        false => plan,
+    }
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use quorumloop_configuration::apply::fetch_lost_file;
 use quorumloop_configuration::stored::read_stored_text;
 use quorumloop_configuration::{Configuration, NodeKind, read_text};
-use quorumloop_controller::Registry;
+use quorumloop_controller::{DeferredOptimization, Registry, defer_optimization};
 use quorumloop_node::read_stored_generation;
 use std::time::{Duration, Instant};
 
@@ -55,7 +55,22 @@ fn recover_configuration(
     Ok(Some(Configuration { data_directory: outdated.data_directory.clone(), ..configuration }))
 }
 
+/// Only a replica defers the optimization of its module, because only it has a fork server for the compiler.
 pub fn read_configuration(
+    options: &DaemonOptions,
+    kind: NodeKind,
+    registry: &Registry,
+    is_stopping: impl Fn() -> bool,
+) -> Result<(Configuration, DeferredOptimization)> {
+    let select = || select_configuration(options, registry, is_stopping);
+    let (result, optimization) = match kind {
+        NodeKind::Replica => defer_optimization(select),
+        _ => (select(), DeferredOptimization::default()),
+    };
+    Ok((result?, optimization))
+}
+
+fn select_configuration(
     options: &DaemonOptions,
     registry: &Registry,
     is_stopping: impl Fn() -> bool,

@@ -43,7 +43,7 @@ fn decode_formats(operator: &Operator) -> (Option<Format>, Option<Format>) {
 }
 
 /// Where an operand comes from.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 enum Origin {
     /// The index of an instruction.
     Instruction(usize),
@@ -51,20 +51,30 @@ enum Origin {
 }
 
 /// By origin that is used: the format in which all its uses ignore the bits of a NaN, if there is one.
-#[derive(Default)]
-struct Uses(BTreeMap<Origin, Option<Format>>);
+struct Uses {
+    instructions: Vec<Option<Option<Format>>>,
+    locals: BTreeMap<u32, Option<Option<Format>>>,
+}
 
 impl Uses {
+    fn get_entry(&mut self, origin: Origin) -> &mut Option<Option<Format>> {
+        match origin {
+            Origin::Instruction(index) => &mut self.instructions[index],
+            Origin::Local(index) => self.locals.entry(index).or_default(),
+        }
+    }
+
     fn add_use(&mut self, origin: Origin, format: Option<Format>) {
-        let common_format = self.0.entry(origin).or_insert(format);
+        let common_format = self.get_entry(origin).get_or_insert(format);
         *common_format = format.filter(|_| *common_format == format);
     }
 }
 
 /// Returns, by instruction of a valid function, the format in which its result must be canonicalized.
 pub fn find_observed_results(operators: &[Operator]) -> Vec<Option<Format>> {
+    let mut uses = Uses { instructions: vec![None; operators.len()], locals: BTreeMap::new() };
     // `operands` is the top of the operand stack. Whatever is below it is canonical, or has not been computed.
-    let (mut uses, mut operands, mut assignments) = (Uses::default(), Vec::new(), Vec::new());
+    let (mut operands, mut assignments) = (Vec::new(), Vec::new());
     for (index, operator) in operators.iter().enumerate() {
         match *operator {
             LocalGet { local_index } => operands.push(Origin::Local(local_index)),
@@ -89,15 +99,15 @@ pub fn find_observed_results(operators: &[Operator]) -> Vec<Option<Format>> {
         }
     }
     for (origin, local) in assignments {
-        if let Some(&format) = uses.0.get(&local) {
+        if let Some(format) = *uses.get_entry(local) {
             uses.add_use(origin, format);
         }
     }
-    let find_format = |(index, operator)| {
-        let used_format = uses.0.get(&Origin::Instruction(index))?;
-        decode_formats(operator).1.filter(|&format| Some(format) != *used_format)
+    let find_format = |(operator, used_format): (_, Option<_>)| {
+        let used_format = used_format?;
+        decode_formats(operator).1.filter(|&format| Some(format) != used_format)
     };
-    operators.iter().enumerate().map(find_format).collect()
+    operators.iter().zip(uses.instructions).map(find_format).collect()
 }
 
 impl Format {

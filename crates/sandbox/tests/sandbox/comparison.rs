@@ -14,7 +14,7 @@ use wasm_encoder::{
 use wasmparser::{Operator, Parser, Validator, types::Types};
 use wasmtime::{Config, Engine, Module, Store, Trap};
 
-use crate::fixture::{AMPLE_FUEL, finish_call, load_module};
+use crate::fixture::{AMPLE_FUEL, finish_call, list_compilers, load_module};
 
 /// What the comparisons have covered.
 #[derive(Debug, Default)]
@@ -253,6 +253,20 @@ pub fn compare_generated_module(bytes: &[u8], coverage: &mut Coverage) {
     let Ok(generated) = generate_module(&mut input, has_floats) else { return };
     let (module, function_count) = Harness::add_entry(&generated, seed);
     let reference = Module::new(&ENGINE, &module).unwrap();
+    let results = Vec::from_iter(
+        list_compilers().map(|compiler| compare_calls((&module, compiler), &reference, function_count, coverage)),
+    );
+    assert!(results.iter().all(|other| *other == results[0]), "the compilers give {results:?}");
+}
+
+/// Returns the result of each function, with its fuel.
+fn compare_calls(
+    (module, compiler): (&[u8], Compiler),
+    reference: &Module,
+    function_count: u32,
+    coverage: &mut Coverage,
+) -> Vec<CallResult> {
+    let mut results = Vec::new();
     let create_instances = |(code, snapshot): (Code, std::sync::Arc<Snapshot>)| {
         Some((
             Instance::new(&code, snapshot.clone(), 0).ok()?,
@@ -260,12 +274,15 @@ pub fn compare_generated_module(bytes: &[u8], coverage: &mut Coverage) {
             snapshot,
         ))
     };
-    let Some((mut instance, mut resumable, snapshot)) = load_module(&module).ok().and_then(create_instances) else {
-        return assert!(call_reference(&reference, 0).is_none(), "it is refused: {:?}", rewrite_module(&module).err());
+    let Some((mut instance, mut resumable, snapshot)) = load_module(module, compiler).ok().and_then(create_instances)
+    else {
+        assert!(call_reference(reference, 0).is_none(), "it is refused: {:?}", rewrite_module(module).err());
+        return results;
     };
     for index in 0..function_count {
-        let (trap, expected_memory) = call_reference(&reference, index).expect("the rewritten module has an instance");
+        let (trap, expected_memory) = call_reference(reference, index).expect("the rewritten module has an instance");
         let result = instance.call_entry(index, AMPLE_FUEL);
+        results.push(result);
         // The reference has neither limit, and a bulk operation pays before it traps.
         if result != Err(CallError::Trap("too deep a recursion")) {
             assert!(is_same_outcome(trap, result), "function {index}: {result:?}, expected {trap:?}");
@@ -294,4 +311,5 @@ pub fn compare_generated_module(bytes: &[u8], coverage: &mut Coverage) {
         instance.restore_snapshot();
         assert_same_memory(instance.get_memory(), snapshot.get_memory(), "after the restoration");
     }
+    results
 }

@@ -6,12 +6,16 @@ use quorumloop_sandbox::*;
 
 pub const AMPLE_FUEL: u64 = 1 << 30;
 
+pub fn list_compilers() -> impl Iterator<Item = Compiler> {
+    [Compiler::Optimizing, Compiler::Baseline].into_iter().filter(|compiler| compiler.is_available())
+}
+
 #[expect(unsafe_code, reason = "this is the boundary to generated machine code")]
-pub fn load_module(bytes: &[u8]) -> Result<(Code, Arc<Snapshot>), String> {
+pub fn load_module(bytes: &[u8], compiler: Compiler) -> Result<(Code, Arc<Snapshot>), String> {
     let RewrittenModule { bytes, snapshot } = rewrite_module(bytes)?;
-    let machine_code = compile_module(&bytes).expect("a rewritten module is valid");
+    let machine_code = compile_module(&bytes, compiler).expect("a rewritten module is valid");
     // SAFETY: it has just been compiled.
-    Ok((unsafe { Code::load_bytes(&machine_code) }?, snapshot.into()))
+    Ok((unsafe { Code::load_bytes(&machine_code, compiler) }?, snapshot.into()))
 }
 
 /// Runs a call that pauses after each slice of fuel. Also returns the number of pauses.

@@ -1,6 +1,7 @@
 //! The differential test of the rewriter. `SEED_COUNT` in the environment sets its length.
 
 use crate::comparison::{Coverage, compare_generated_module};
+use crate::fixture::list_compilers;
 
 #[test]
 fn a_rewritten_module_gives_the_results_of_the_original_and_returns_to_its_snapshot() {
@@ -14,5 +15,6 @@ fn a_rewritten_module_gives_the_results_of_the_original_and_returns_to_its_snaps
     }
     let Coverage { return_count, trap_count, write_count } = coverage;
     println!("{coverage:?}");
-    assert!(return_count > seed_count && trap_count > seed_count / 2 && write_count > seed_count / 10, "{coverage:?}");
+    let run_count = seed_count * list_compilers().count();
+    assert!(return_count > run_count && trap_count > run_count / 2 && write_count > run_count / 10, "{coverage:?}");
 }
