@@ -138,6 +138,12 @@ pub trait Host {
         true
     }
 
+    /// The worker has only input left that waits for idle time. Returns true if another node on its thread may have urgent work.
+    /// The driver then polls this worker again once none has.
+    fn defer_idle_work(&mut self) -> bool {
+        false
+    }
+
     /// Returns the longest time since the last call for which the host kept this worker from running, or 0.
     fn take_stall_duration(&mut self) -> Time {
         0

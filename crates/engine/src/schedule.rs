@@ -268,7 +268,7 @@ impl<S: Service> ScheduledWorker<S> {
         }
         *background_due_at = Time::MAX;
         let Err(background_at) = service.serve_background(context, now, host) else { return Ok(()) };
-        if !context.inbox.has_skipped_input {
+        if !context.inbox.has_skipped_input || host.defer_idle_work() {
             return Err(background_at.min(wake_at));
         }
         self.serve_excess(now, host);

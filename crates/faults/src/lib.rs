@@ -287,6 +287,10 @@ impl Host for FaultyHost<'_> {
         self.host.has_own_core()
     }
 
+    fn defer_idle_work(&mut self) -> bool {
+        self.host.defer_idle_work()
+    }
+
     fn wake_workers(&mut self) {
         self.host.wake_workers();
     }

@@ -334,6 +334,10 @@ impl Host for TimedHost<'_> {
         self.host.take_stall_duration()
     }
 
+    fn defer_idle_work(&mut self) -> bool {
+        self.host.defer_idle_work()
+    }
+
     fn wake_workers(&mut self) {
         self.host.wake_workers()
     }

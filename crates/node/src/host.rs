@@ -3,7 +3,7 @@
 use crate::{CheckpointStore, Network, RecordRings};
 use crossbeam_utils::CachePadded;
 use quorumloop_controller::{Program, Step, StepLimits, StepRunner};
-use quorumloop_engine::{Clock, Host, LinkSet, NetworkSet, Node, Reception, Shard};
+use quorumloop_engine::{ALL_NETWORKS, Clock, Host, LinkSet, NETWORK_COUNT_MAX, NetworkSet, Node, Reception, Shard};
 use quorumloop_wire::{Certificate, LoopId, NodeId, ShardId, Time};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd};
 use rustix::time::{ClockId, clock_gettime};
@@ -71,6 +71,8 @@ struct Resources {
 pub struct SystemHost {
     resources: Arc<Resources>,
     worker_index: usize,
+    /// The index and the shard of the worker's first usual lane.
+    pub(crate) first_lane: Option<(usize, ShardId)>,
     /// The last reading of both clocks, whose offset holds until the shared clock steps.
     clock: Clock,
     /// By lane: the worker has served it in its current turn, as its usual worker or after a takeover.
@@ -83,6 +85,12 @@ pub struct SystemHost {
     /// The worker has polled a lane since the last [`Self::spin_if_spare`].
     has_polled: bool,
     last_wake_count: u32,
+    /// If the worker's thread watches the sockets of its only lane: by network, the links that have had an event since a read found
+    /// them empty.
+    pub(crate) signaled_links: Option<[LinkSet; NETWORK_COUNT_MAX]>,
+    /// The result of [`Host::defer_idle_work`], and whether the worker has got true from it.
+    pub(crate) defers_idle_work: bool,
+    pub(crate) has_deferred_work: bool,
 }
 
 fn list_replicated_loops(node: &Node) -> impl Iterator<Item = LoopId> {
@@ -126,12 +134,16 @@ impl SystemHost {
             polled_lanes: vec![false; resources.node.get_shards().count()],
             resources: resources.into(),
             worker_index: 0,
+            first_lane: None,
             clock: read_system_clock(),
             is_throttled: false,
             has_own_core: false,
             stall_duration: 0,
             has_polled: false,
             last_wake_count: 0,
+            signaled_links: None,
+            defers_idle_work: false,
+            has_deferred_work: false,
         }
     }
 
@@ -172,7 +184,10 @@ impl SystemHost {
     }
 
     pub(crate) fn clone_for_worker(&self, worker_index: usize) -> Self {
-        Self { worker_index, ..self.clone() }
+        let node = self.get_node();
+        let mut lanes = node.get_shards().map(|shard| shard.id).enumerate();
+        let first_lane = lanes.find(|&(index, _)| node.get_usual_worker(index) == worker_index);
+        Self { worker_index, first_lane, ..self.clone() }
     }
 
     pub(crate) fn run_deferred_allocation(&self) {
@@ -201,12 +216,6 @@ impl SystemHost {
         runner.is_some_and(|runner| runner.continue_initialization(time_slice))
     }
 
-    /// Returns the index and the shard of this worker's first usual lane.
-    pub(crate) fn find_first_lane(&self) -> Option<(usize, &Shard)> {
-        let node = self.get_node();
-        node.get_shards().enumerate().find(|&(index, _)| node.get_usual_worker(index) == self.worker_index)
-    }
-
     /// If the worker serves no lane, waits until the monotonic time `until` or a wake-up. Each of its polls would take cache
     /// lines from the workers that serve one.
     pub(crate) fn spin_if_spare(&mut self, until: Time) {
@@ -232,7 +241,9 @@ impl SystemHost {
             let usual_worker = node.get_usual_worker(lane_index);
             match (current.is_throttled, usual_worker == self.worker_index) {
                 (true, true) => {
-                    network.get_link_descriptors(lane_index, !network.poll_links(shard.id)).for_each(&mut watch)
+                    let unread_links = network.poll_links(shard.id);
+                    let sockets = network.list_sockets(lane_index).filter(|(index, ..)| unread_links >> index & 1 == 0);
+                    sockets.for_each(|(.., socket)| watch(socket))
                 }
                 (false, true) => watch(lane),
                 // The lease has expired, so the usual worker may have stalled in its sleep.
@@ -320,12 +331,15 @@ impl Host for SystemHost {
     #[inline]
     fn poll_links(&mut self, shard: ShardId) -> LinkSet {
         let network = &self.resources.network;
+        if let Some([first_links, second_links]) = self.signaled_links {
+            return first_links | second_links;
+        }
         (self.polled_lanes[network.get_lane_index(shard)], self.has_polled) = (true, true);
         network.poll_links(shard)
     }
 
     fn receive_datagrams(&mut self, shard: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception> {
-        self.resources.network.receive_datagrams(shard, peer, buffer)
+        Some(self.receive_from_networks(shard, peer, ALL_NETWORKS, buffer)?.1)
     }
 
     fn receive_from_networks(
@@ -335,7 +349,14 @@ impl Host for SystemHost {
         networks: NetworkSet,
         buffer: &mut [u8],
     ) -> Option<(usize, Reception)> {
-        self.resources.network.receive_from_networks(shard, peer, networks, buffer)
+        let result = self.resources.network.receive_from_networks(shard, peer, networks, buffer);
+        if let (None, Some(signaled_links)) = (result, &mut self.signaled_links) {
+            let link_index = self.resources.network.get_link_index(shard, peer);
+            for (network, links) in signaled_links.iter_mut().enumerate() {
+                *links &= !(LinkSet::from(networks >> network & 1) << link_index);
+            }
+        }
+        result
     }
 
     fn send_on_network(&mut self, shard: ShardId, peer: NodeId, network: usize, datagrams: &[u8]) {
@@ -372,6 +393,11 @@ impl Host for SystemHost {
 
     fn has_own_core(&self) -> bool {
         self.has_own_core
+    }
+
+    fn defer_idle_work(&mut self) -> bool {
+        self.has_deferred_work = self.defers_idle_work;
+        self.has_deferred_work
     }
 
     fn interrupt_steps(&mut self) {

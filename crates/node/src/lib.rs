@@ -17,6 +17,7 @@ mod saved_periods;
 mod saving;
 mod saving_thread;
 mod service_threads;
+mod shared_thread;
 mod simulated_devices;
 mod startup;
 mod stolen_time;

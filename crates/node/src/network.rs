@@ -6,7 +6,7 @@
 use crate::network_path::{NetworkPath, bind_udp_socket};
 use arrayvec::ArrayVec;
 use quorumloop_engine::{ALL_NETWORKS, LinkSet, NETWORK_COUNT_MAX, NetworkSet, Node, Reception, Shard};
-use quorumloop_wire::{NodeId, ShardId, Time};
+use quorumloop_wire::{NodeId, PAYLOAD_SIZE_MAX, SOURCE_COUNT_MAX, Sample, ShardId, Time};
 use rustix::event::{PollFd, PollFlags, Timespec, epoll};
 use std::io;
 use std::mem::MaybeUninit;
@@ -78,15 +78,23 @@ fn list_addresses(
         .collect()
 }
 
+/// False on a link of a device whose frames of a period fit into one datagram. Its votes and its feedback then rarely need more.
+fn has_bursts(node: &Node, shard: &Shard, peer: NodeId) -> bool {
+    let device_index = shard.find_device_index(peer).or(shard.find_device_index(node.get_id()));
+    let loop_size = node.cluster.settings.frame_layout.get_total_size() + SOURCE_COUNT_MAX * Sample::HEADER_SIZE;
+    device_index.is_none_or(|index| shard.devices[index].loops.len() * loop_size > PAYLOAD_SIZE_MAX)
+}
+
 impl Link {
     fn open(
         peer: NodeId,
         port_offset: u16,
         locals: &[SocketAddr],
         remotes: &[SocketAddr],
+        has_bursts: bool,
     ) -> Result<Self, NetworkError> {
         let open_path = |(&address, &remote)| {
-            NetworkPath::open(address, remote, locals.len() > 1)
+            NetworkPath::open(address, remote, locals.len() > 1, has_bursts)
                 .map_err(|cause| NetworkError::Socket { address, cause })
         };
         let paths = locals.iter().zip(remotes).map(open_path).collect::<Result<_, _>>()?;
@@ -97,14 +105,19 @@ impl Link {
 impl Lane {
     fn new(local_addresses: Vec<SocketAddr>, links: Vec<Arc<Link>>) -> io::Result<Self> {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-        for (link_index, link) in links.iter().enumerate() {
-            for (network, path) in link.paths.iter().enumerate() {
-                let data = epoll::EventData::new_u64((link_index * NETWORK_COUNT_MAX + network) as u64);
-                epoll::add(&epoll, &path.socket, data, epoll::EventFlags::IN)?;
-            }
-        }
         let peers = links.iter().map(|link| link.peer).collect();
-        Ok(Self { local_addresses, links, peers, epoll, is_polled_directly: false.into() })
+        let lane = Self { local_addresses, links, peers, epoll, is_polled_directly: false.into() };
+        for (link_index, network, socket) in lane.list_sockets() {
+            let data = epoll::EventData::new_u64((link_index * NETWORK_COUNT_MAX + network) as u64);
+            epoll::add(&lane.epoll, socket, data, epoll::EventFlags::IN)?;
+        }
+        Ok(lane)
+    }
+
+    fn list_sockets(&self) -> impl Iterator<Item = (usize, usize, BorrowedFd<'_>)> {
+        self.links.iter().enumerate().flat_map(|(link_index, link)| {
+            link.paths.iter().enumerate().map(move |(network, path)| (link_index, network, path.socket.as_fd()))
+        })
     }
 
     /// Passes the link index and the network of each readable socket to `note_socket`.
@@ -167,7 +180,10 @@ impl Network {
                 (shard.port_offsets[&peer], former.iter().flat_map(|lane| &lane.links));
             match former_links.find(|link| (link.peer, link.port_offset) == (peer, port_offset)) {
                 Some(link) => Ok(link.clone()),
-                None => Link::open(peer, port_offset, &locals, &list_addresses(addresses, shard, peer)?).map(Arc::new),
+                None => {
+                    let remotes = list_addresses(addresses, shard, peer)?;
+                    Link::open(peer, port_offset, &locals, &remotes, has_bursts(node, shard, peer)).map(Arc::new)
+                }
             }
         };
         let links = shard.get_peers(node.get_id()).into_iter().map(open_link).collect::<Result<Vec<_>, _>>()?;
@@ -202,10 +218,7 @@ impl Network {
         for lane in self.lanes.iter().filter(|lane| lane.links.len() <= DIRECT_POLL_LINK_COUNT_MAX) {
             lane.is_polled_directly.store(true, Relaxed);
             // A socket that stays registered is only slower.
-            lane.links
-                .iter()
-                .flat_map(|link| &link.paths)
-                .for_each(|path| _ = epoll::delete(&lane.epoll, &path.socket));
+            lane.list_sockets().for_each(|(.., socket)| _ = epoll::delete(&lane.epoll, socket));
         }
     }
 
@@ -229,21 +242,20 @@ impl Network {
         self.lanes.iter().map(|lane| lane.epoll.as_fd())
     }
 
-    /// The sockets of those of a lane's links that are in `links`.
-    pub(crate) fn get_link_descriptors(
-        &self,
-        lane_index: usize,
-        links: LinkSet,
-    ) -> impl Iterator<Item = BorrowedFd<'_>> {
-        let selected =
-            self.lanes[lane_index].links.iter().enumerate().filter(move |(index, _)| links >> index & 1 == 1);
-        selected.flat_map(|(_, link)| &link.paths).map(|path| path.socket.as_fd())
+    /// Each socket of a lane, after its link index and its network.
+    pub(crate) fn list_sockets(&self, lane_index: usize) -> impl Iterator<Item = (usize, usize, BorrowedFd<'_>)> {
+        self.lanes[lane_index].list_sockets()
+    }
+
+    #[inline]
+    pub(crate) fn get_link_index(&self, shard: ShardId, peer: NodeId) -> usize {
+        let peers = &self.lanes[self.get_lane_index(shard)].peers;
+        peers.iter().position(|&other| other == peer).expect("the engine uses only the shard's links")
     }
 
     #[inline]
     fn get_link(&self, shard: ShardId, peer: NodeId) -> &Link {
-        let Lane { links, peers, .. } = &*self.lanes[self.get_lane_index(shard)];
-        &links[peers.iter().position(|&other| other == peer).expect("the engine uses only the shard's links")]
+        &self.lanes[self.get_lane_index(shard)].links[self.get_link_index(shard, peer)]
     }
 
     #[inline]

@@ -4,6 +4,7 @@ use crate::system::udp;
 use quorumloop_engine::Reception;
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, Time};
 use rustix::io::Errno;
+use rustix::net::SendFlags;
 use socket2::{Domain, Socket, Type};
 use std::io;
 use std::mem::MaybeUninit;
@@ -48,12 +49,19 @@ pub fn bind_tcp_listener(address: SocketAddr, may_be_absent: bool) -> io::Result
     socket.listen(LISTEN_BACKLOG).map(|()| socket.into())
 }
 
+/// A pending error is about an earlier datagram, sent while the peer was down. The first send or read after it fails.
+#[inline]
+fn retry_if_refused<T>(mut call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    call().or_else(|error| if error.kind() == io::ErrorKind::ConnectionRefused { call() } else { Err(error) })
+}
+
 pub struct NetworkPath {
     pub socket: Socket,
     /// Otherwise the socket receives from any host, so its input is discarded.
     is_connected: AtomicBool,
     /// False on a kernel without segmentation.
     can_segment: bool,
+    can_coalesce: bool,
     /// The sends that remain until segmentation is tried again.
     unsegmented_send_count: AtomicU32,
     pub received_byte_count: AtomicU64,
@@ -62,19 +70,21 @@ pub struct NetworkPath {
 }
 
 impl NetworkPath {
-    pub fn open(local: SocketAddr, remote: SocketAddr, may_be_absent: bool) -> io::Result<Self> {
+    /// With `has_bursts`, a read returns many datagrams at once. Without, it takes a quarter less time.
+    pub fn open(local: SocketAddr, remote: SocketAddr, may_be_absent: bool, has_bursts: bool) -> io::Result<Self> {
         let socket = bind_socket(local, Type::DGRAM.nonblocking(), may_be_absent, |socket| {
             socket.set_reuse_port(true)?;
             socket.set_recv_buffer_size(SOCKET_BUFFER_SIZE)?;
             socket.set_send_buffer_size(SOCKET_BUFFER_SIZE)
         })?;
         // Both offloads only save system calls, so a kernel without them still works.
-        _ = udp::enable_coalescing(socket.as_fd());
+        let can_coalesce = has_bursts && udp::enable_coalescing(socket.as_fd()).is_ok();
         let can_segment = udp::supports_segmentation(socket.as_fd());
         let path = Self {
             socket,
             is_connected: false.into(),
             can_segment,
+            can_coalesce,
             unsegmented_send_count: 0.into(),
             received_byte_count: 0.into(),
             unsent_since: Time::MAX.into(),
@@ -104,7 +114,8 @@ impl NetworkPath {
     #[inline]
     pub fn receive_datagrams(&self, buffer: &mut [u8]) -> Option<Reception> {
         let is_connected = self.is_connected.load(Relaxed);
-        let reception = udp::receive_segments(self.socket.as_fd(), buffer).ok().filter(|_| is_connected)?;
+        let receive = if self.can_coalesce { udp::receive_segments } else { udp::receive_datagram };
+        let reception = retry_if_refused(|| receive(self.socket.as_fd(), buffer)).ok().filter(|_| is_connected)?;
         // Ethernet, IPv4 and UDP headers take 42 bytes.
         self.received_byte_count.fetch_add((reception.size + 42 * reception.get_datagram_count()) as u64, Relaxed);
         Some(reception)
@@ -121,12 +132,10 @@ impl NetworkPath {
 
     /// A single datagram is cheaper without segmentation, which puts it into a page that the receiver shares.
     fn send_bytes(&self, bytes: &[u8]) -> io::Result<usize> {
-        let send = || match bytes.len() {
-            ..=DATAGRAM_SIZE_MAX => self.socket.send(bytes),
+        retry_if_refused(|| match bytes.len() {
+            ..=DATAGRAM_SIZE_MAX => Ok(rustix::net::send(&self.socket, bytes, SendFlags::empty())?),
             _ => udp::send_segments(self.socket.as_fd(), bytes, DATAGRAM_SIZE_MAX as u16),
-        };
-        // A pending error is about an earlier datagram, sent while the peer was down.
-        send().or_else(|error| if error.kind() == io::ErrorKind::ConnectionRefused { send() } else { Err(error) })
+        })
     }
 
     /// Returns the number of failed sends.

@@ -4,6 +4,7 @@ use crate::duty_limit::DutyLimit;
 use crate::host::create_sleep;
 use crate::replacement::Replacement;
 use crate::saving::{DiskThread, SavedData, WriteRequest, save_certificates};
+use crate::shared_thread::{NodeWorkers, share_threads};
 use crate::stolen_time::{StolenTimeMeter, read_thread_cpu_time};
 use crate::system::scheduler::{has_real_time_policy, pin_thread, set_fifo_policy, set_normal_policy};
 use crate::warm_up::WarmUp;
@@ -107,14 +108,9 @@ impl Runtime {
         Self::start_nodes(vec![(host.clone(), workers)], thread_count, scheduling)
     }
 
-    /// Runs the workers of one or more nodes on `thread_count` threads. The nodes share nothing else. The workers that have
-    /// a lane take turns on the threads, and a node's further ones are on the following threads.
-    pub fn start_nodes(
-        nodes: Vec<(SystemHost, Vec<Box<dyn Worker>>)>,
-        thread_count: usize,
-        scheduling: &Scheduling,
-    ) -> io::Result<Self> {
-        let (host, mut first_thread_index) = (nodes[0].0.clone(), 0);
+    /// Runs the workers of one or more nodes on `thread_count` threads. The nodes share nothing else.
+    pub fn start_nodes(nodes: Vec<NodeWorkers>, thread_count: usize, scheduling: &Scheduling) -> io::Result<Self> {
+        let host = nodes[0].0.clone();
         let mut runtime = Self {
             host: CurrentHost::new(&host),
             replacements: (0..thread_count).map(|_| Arc::default()).collect(),
@@ -124,28 +120,14 @@ impl Runtime {
             last_write: None,
             policy: String::new(),
         };
-        let mut shares: Vec<(Vec<_>, Vec<_>)> = (0..thread_count).map(|_| Default::default()).collect();
-        let node_count = nodes.len();
-        for (host, workers) in nodes {
-            let lane_count = host.get_node().get_shards().count();
-            if scheduling.polling == Polling::Busy && node_count * lane_count <= thread_count {
-                host.get_network().enable_direct_polling();
-            }
-            // With threads to spare, the workers without a lane have their own.
-            let stride = lane_count.max(thread_count / node_count).min(workers.len());
-            for (index, worker) in workers.into_iter().enumerate() {
-                shares[(first_thread_index + index) % thread_count].extend([(worker, host.clone_for_worker(index))]);
-            }
-            first_thread_index += stride;
-        }
         let (policy_sender, policies) = channel();
-        for (index, (workers, hosts)) in shares.into_iter().enumerate() {
+        for (index, run_thread) in divide_workers(nodes, thread_count, scheduling.polling)?.into_iter().enumerate() {
             let (is_stopping, replacement) = (runtime.is_stopping.clone(), runtime.replacements[index].clone());
             let (scheduling, policy_sender) = (scheduling.clone(), policy_sender.clone());
             runtime.spawn_thread(format!("worker{index}"), move || {
                 _ = policy_sender.send(apply_scheduling(&scheduling, index));
                 drop(policy_sender);
-                run_generations(workers, hosts, scheduling.polling, &is_stopping, &replacement);
+                run_thread(&is_stopping, &replacement);
             })?;
         }
         drop(policy_sender);
@@ -226,6 +208,39 @@ impl Drop for Runtime {
         self.threads.iter().for_each(|thread| thread.thread().unpark());
         self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
+}
+
+/// Runs a thread's workers until its first argument is true.
+type ThreadFunction = Box<dyn FnOnce(&AtomicBool, &Replacement) + Send>;
+
+/// The workers that have a lane take turns on the threads, and a node's further ones are on the following threads. Polling threads
+/// with several nodes of one lane each get [their own scheduler](crate::shared_thread).
+fn divide_workers(nodes: Vec<NodeWorkers>, thread_count: usize, polling: Polling) -> io::Result<Vec<ThreadFunction>> {
+    let (node_count, count_lanes) = (nodes.len(), |host: &SystemHost| host.get_node().get_shards().count());
+    if polling == Polling::Busy && node_count > thread_count && nodes.iter().all(|(host, _)| count_lanes(host) == 1) {
+        let threads = share_threads(nodes, thread_count)?.into_iter();
+        return Ok(threads
+            .map(|thread| -> ThreadFunction { Box::new(|is_stopping, _| thread.run_workers(is_stopping)) })
+            .collect());
+    }
+    let mut shares: Vec<(Vec<_>, Vec<_>)> = (0..thread_count).map(|_| Default::default()).collect();
+    let mut first_thread_index = 0;
+    for (host, workers) in nodes {
+        let lane_count = count_lanes(&host);
+        if polling == Polling::Busy && node_count * lane_count <= thread_count {
+            host.get_network().enable_direct_polling();
+        }
+        // With threads to spare, the workers without a lane have their own.
+        let stride = lane_count.max(thread_count / node_count).min(workers.len());
+        for (index, worker) in workers.into_iter().enumerate() {
+            shares[(first_thread_index + index) % thread_count].extend([(worker, host.clone_for_worker(index))]);
+        }
+        first_thread_index += stride;
+    }
+    let create_function = |(workers, hosts)| -> ThreadFunction {
+        Box::new(move |is_stopping, replacement| run_generations(workers, hosts, polling, is_stopping, replacement))
+    };
+    Ok(shares.into_iter().map(create_function).collect())
 }
 
 /// Returns the name of the policy in effect.

@@ -28,8 +28,8 @@ impl WarmUp {
     /// Call while the worker is idle. Acts once per period, from half of the delay bound before the tick of its first lane.
     pub fn prepare_period(&mut self, host: &SystemHost, monotonic: Time) {
         let (node, timing) = (host.get_node(), host.get_node().cluster.settings.timing);
-        let Some((lane_index, shard)) = host.find_first_lane() else { return };
-        let now = monotonic + node.timelines[usize::from(shard.id)].get_offset();
+        let Some((lane_index, shard)) = host.first_lane else { return };
+        let now = monotonic + node.timelines[usize::from(shard)].get_offset();
         let period = timing.get_period(now + timing.delay_bound_ns / 2);
         if now >= timing.get_tick(period) || std::mem::replace(&mut self.period, period) == period {
             return;

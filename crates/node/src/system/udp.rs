@@ -51,6 +51,13 @@ struct SegmentControl<Size> {
     segment_size: Size,
 }
 
+/// For a socket without [coalescing](enable_coalescing).
+#[inline]
+pub fn receive_datagram(socket: BorrowedFd, buffer: &mut [u8]) -> io::Result<Reception> {
+    let (size, _) = rustix::net::recv(socket, buffer, rustix::net::RecvFlags::DONTWAIT)?;
+    Ok(Reception { size, segment_size: size })
+}
+
 #[inline]
 pub fn receive_segments(socket: BorrowedFd, buffer: &mut [u8]) -> io::Result<Reception> {
     let mut vector = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
