@@ -15,12 +15,7 @@ pub fn send_outputs<State>(
     sender: &mut Sender,
     host: &mut dyn Host,
 ) {
-    if !remove_masked_outputs(node, &lane.shard, batch) {
-        return;
-    }
-    let get_recipient = |statement: &[u8]| get_device_index(&lane.shard, statement);
-    batch.sign_groups(kind, &node.keyring, buffer, get_recipient, |device_index, signature_count, buffer| {
-        (0..signature_count).for_each(|_| host.note_work(Work::Sign));
+    sign_outputs(node, &lane.shard, kind, (batch, buffer), host, |device_index, buffer, host| {
         sender.send_on_links(node, lane, buffer, caused_at, host, lane.select_actuators(device_index));
     });
 }
@@ -34,13 +29,26 @@ pub fn prepare_outputs(
     buffer: &mut DatagramBuffer,
     host: &mut dyn Host,
 ) {
+    sign_outputs(node, shard, Kind::Outputs, (batch, buffer), host, |_, buffer, _| buffer.clear());
+}
+
+/// Passes each device's index and datagrams to `take_datagrams`, which must empty the buffer.
+#[inline]
+pub fn sign_outputs(
+    node: &Node,
+    shard: &Shard,
+    kind: Kind,
+    (batch, buffer): (&mut BatchBuilder, &mut DatagramBuffer),
+    host: &mut dyn Host,
+    mut take_datagrams: impl FnMut(usize, &mut DatagramBuffer, &mut dyn Host),
+) {
     if !remove_masked_outputs(node, shard, batch) {
         return;
     }
     let get_recipient = |statement: &[u8]| get_device_index(shard, statement);
-    batch.sign_groups(Kind::Outputs, &node.keyring, buffer, get_recipient, |_, signature_count, buffer| {
+    batch.sign_groups(kind, &node.keyring, buffer, get_recipient, |device_index, signature_count, buffer| {
         (0..signature_count).for_each(|_| host.note_work(Work::Sign));
-        buffer.clear();
+        take_datagrams(device_index, buffer, host);
     });
 }
 

@@ -11,6 +11,7 @@ mod output_queue;
 mod replies;
 mod shard;
 mod signatures;
+mod spare_votes;
 mod steps;
 mod suspended_steps;
 mod suspension_token;
@@ -34,6 +35,7 @@ use quorumloop_controller::Preemption;
 use quorumloop_protocol::{Clock, OpenedCertificate, Priority, STARVED_STEP_PERIODS, Timing};
 use quorumloop_wire::{DatagramBuffer, Kind, LoopId, Time};
 use shard::ReplicaShard;
+use spare_votes::SpareVotes;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use steps::StepBatch;
@@ -46,6 +48,7 @@ struct ReplicaService {
     shards: Arc<[Arc<ShardCopies>]>,
     visit: Visit,
     signed: DatagramBuffer,
+    spare_votes: SpareVotes,
     /// The lane for which `steps` or `verifier` hold results.
     unfinished_lane: Option<usize>,
     input_claim: Option<InputClaim>,
@@ -109,6 +112,7 @@ pub fn create_replica_workers<'a>(
         shards: shards.clone(),
         visit: Visit::new(node, StepBatch::new(&node.cluster.settings)),
         signed: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
+        spare_votes: SpareVotes::new(node),
         unfinished_lane: None,
         input_claim: None,
         slow_priority: None,
@@ -212,15 +216,8 @@ impl ReplicaService {
         match task {
             Task::None => return,
             Task::SignOutputs(ready_at) => {
-                send_outputs(
-                    node,
-                    lane,
-                    (Kind::Outputs, ready_at),
-                    &mut self.visit.batch,
-                    &mut self.signed,
-                    sender,
-                    host,
-                );
+                let buffers = (&mut self.visit.batch, &mut self.signed);
+                self.spare_votes.send_outputs((pool, lane_index), ready_at, buffers, sender, host);
                 return self.visit.outbox.send_messages(node, lane, sender, caused_at, host);
             }
             Task::SignEarlyOutputs => {
@@ -289,7 +286,10 @@ impl Service for ReplicaService {
         host: &mut dyn Host,
     ) -> bool {
         self.end_slow_step();
-        let WorkerContext { pool, inbox, .. } = context;
+        let WorkerContext { pool, inbox, sender, .. } = context;
+        if self.spare_votes.send_vote(pool, sender, now, host) {
+            return true;
+        }
         let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
         let (links, has_results) = (lane.poll_links(host), self.unfinished_lane.is_some());
         let is_due = has_results || lane.is_due(now);
@@ -344,6 +344,9 @@ impl Service for ReplicaService {
         now: Time,
         host: &mut dyn Host,
     ) -> Result<(), Time> {
+        if self.spare_votes.send_vote(&context.pool, &mut context.sender, Time::MAX, host) {
+            return Ok(());
+        }
         if let Some(rank) = self.find_starved_step(context, now) {
             self.resume_step(context, rank, now, host);
             return Ok(());

@@ -36,6 +36,7 @@ mod scenario_file;
 mod schedules;
 mod selective_lies;
 mod several_devices;
+mod spare_votes;
 mod stall_recovery;
 mod stalls;
 mod storage;
