@@ -9,3 +9,4 @@ mod fixture;
 mod host_stalls;
 mod lifecycle;
 mod stalls;
+mod time_offers;

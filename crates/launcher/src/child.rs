@@ -5,6 +5,7 @@ use crate::hosting::ProcessPlan;
 use crate::meters::{MeterTarget, Meters};
 use crate::namespaces::enter_namespace;
 use crate::plan::Plan;
+use crate::reservation::Placement;
 use anyhow::{Context, Result, ensure};
 use quorumloop_analysis::manifest::{Manifest, Setup};
 use quorumloop_controller::Registry;
@@ -12,7 +13,7 @@ use quorumloop_engine::Worker;
 use quorumloop_faults::Injector;
 use quorumloop_faults::origin::{Origin, get_scenario_time};
 use quorumloop_node::{NodeSettings, OpenNode, RecordRings, Runtime, Scheduling, read_system_clock};
-use quorumloop_scenario::{ACTUATOR_NODE, Disk, FaultKind, get_replica_node};
+use quorumloop_scenario::{Disk, FaultKind, get_replica_node};
 use quorumloop_testbed::assembly::{assemble_workers, create_process_cluster};
 use quorumloop_testbed::orchestration::find_disk_fault;
 use quorumloop_wire::{SecretKey, Time};
@@ -52,8 +53,7 @@ pub(crate) struct Launch {
     /// By network and node id.
     pub addresses: Vec<Vec<SocketAddr>>,
     pub plan: Plan,
-    /// The core of each worker; empty to let the kernel choose.
-    pub cores: Vec<usize>,
+    pub placement: Placement,
 }
 
 impl Launch {
@@ -84,6 +84,8 @@ fn assemble_node(launch: &Launch, setup: &Setup, index: usize, meter: &MeterTarg
     };
     let mut open_node = OpenNode::open(settings, RecordRings::open(rings_file, cluster, node_id)?)?;
     open_node.has_idle_background = launch.plan.shares_cores;
+    // As under a fault. A replica that alone offered its time would contest a loop's slot in every second.
+    open_node.host.has_exact_clock = true;
     let host = open_node.host.clone();
     // A scenario that tests the disks has the interval of `simulate`, and any other that of a deployment.
     if !setup.scenario.faults.iter().any(|fault| involves_disk(&fault.kind)) {
@@ -108,10 +110,6 @@ pub fn run_child(registry: &Registry) -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     ensure!(getppid().is_some_and(|pid| pid.as_raw_pid() as u32 == launch.launcher_pid), "the launcher has exited");
 
-    if launch.plan.shares_cores && !launch.cores.is_empty() {
-        // A restart must not take the cores of the other replicas.
-        super::restrict_thread(&launch.cores)?;
-    }
     let setup = Setup::new_trusted(Manifest::read_from(&launch.output_directory)?, registry)?;
     let Launch { process, plan, .. } = &launch;
     let meter = MeterTarget {
@@ -132,11 +130,14 @@ pub fn run_child(registry: &Registry) -> Result<()> {
         }
     }
     let (host, mut published_count) = (nodes[0].0.host.clone(), 0);
-    let scheduling =
-        Scheduling { polling: process.polling, cores: launch.cores.clone(), is_real_time: plan.is_real_time };
-    // All nodes have the same scheduling, so the first process of one reports it.
+    let scheduling = Scheduling {
+        polling: launch.placement.select_polling(process),
+        cores: launch.placement.cores.clone(),
+        is_real_time: plan.is_real_time,
+    };
+    // All replicas have the same scheduling, so the first process of one reports it.
     let reports_scheduling =
-        plan.reports_scheduling && process.node_ids.contains(&ACTUATOR_NODE) && (nodes[0].2)().is_none();
+        plan.reports_scheduling && process.node_ids == [get_replica_node(0)] && (nodes[0].2)().is_none();
     let runtime = if setup.scenario.find_device(process.node_ids[0]).is_some() {
         let hosts = Vec::from_iter(nodes.iter().map(|(open_node, ..)| open_node.host.clone()));
         let nodes = nodes.into_iter().map(|(open_node, workers, _)| (open_node.host, workers));

@@ -1,7 +1,7 @@
 //! The cores of the calling thread, and whether they are free.
 
 use quorumloop_node::set_idle_policy;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 use std::io;
 use std::os::linux::net::SocketAddrExt;
@@ -25,6 +25,17 @@ pub fn restrict_thread(cores: &[usize]) -> io::Result<()> {
     let mut set = CpuSet::new();
     cores.iter().for_each(|&core| set.set(core));
     Ok(sched_setaffinity(None, &set)?)
+}
+
+/// Moves all threads of the process `process_id` to the cores of the calling thread.
+pub fn move_process_to_own_cores(process_id: u32) -> io::Result<()> {
+    let cores = sched_getaffinity(None)?;
+    for entry in std::fs::read_dir(format!("/proc/{process_id}/task"))? {
+        let thread_id = entry?.file_name().to_str().and_then(|name| Pid::from_raw(name.parse().ok()?));
+        // This fails only if the thread has just ended.
+        _ = thread_id.map(|thread_id| sched_setaffinity(Some(thread_id), &cores));
+    }
+    Ok(())
 }
 
 /// The lock is an abstract socket, which the kernel releases however the process ends.

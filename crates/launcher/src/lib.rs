@@ -129,7 +129,10 @@ pub fn run_scenario(
             addresses: addresses.clone(),
             process,
             plan,
-            cores: reservation.as_ref().map_or(Vec::new(), |reservation| reservation.get_worker_cores(index)),
+            placement: reservation
+                .as_ref()
+                .map(|reservation| reservation.placements[index].clone())
+                .unwrap_or_default(),
         };
         NodeProcess::new(launch)
     };

@@ -22,6 +22,10 @@ const SHARD_SIZE: usize = 200;
 const LIGHT_FLOOD_RATE_MAX: f64 = 10_000.0;
 /// Likewise for datagrams whose signature the actuator node verifies.
 const LIGHT_VOTE_FLOOD_RATE_MAX: f64 = 2_000.0;
+/// What a replica takes on a core with other workers, beside its [`Workload`]: context switches, idle polls and cold caches.
+const SHARED_CORE_OVERHEAD_US: f64 = 85.0;
+/// The part of a period that the replicas of one core may take. The rest is for checkpoints, recovery ballots and device nodes.
+const SHARED_CORE_LOAD_MAX: f64 = 0.32;
 /// The loops of the built-in scenario on a machine with enough cores.
 pub const DEFAULT_LOOP_COUNT_MAX: usize = 200;
 
@@ -54,11 +58,13 @@ pub struct Plan {
     pub measures_activity: bool,
 }
 
-/// The loops of the built-in scenario that `core_count` cores can run in time.
+/// The loops of the built-in scenario that `core_count` cores can run in time, also during its restart and on a slow host.
 pub fn get_default_loop_count(core_count: usize) -> usize {
     match core_count {
         ..2 => 4,
-        2..4 => 50,
+        2 => 12,
+        3 => 50,
+        4 => 100,
         _ => DEFAULT_LOOP_COUNT_MAX,
     }
 }
@@ -159,6 +165,17 @@ fn count_workers(
     ([replica_count, device_count, device_count], true)
 }
 
+/// True if the replicas can take turns on all cores but one. The checker, the kernel's threads and a starting process then run
+/// on that one, and delay no worker. With a core for each replica, that gains nothing; see `journal/few-cores.md`.
+fn can_spare_core(scenario: &Scenario, workload: &Workload, core_count: usize) -> bool {
+    if !(2..=scenario.replica_node_count).contains(&core_count) {
+        return false;
+    }
+    let replica_count_per_core = scenario.replica_node_count.div_ceil(core_count - 1);
+    let core_work_us = replica_count_per_core as f64 * (workload.replica_us + SHARED_CORE_OVERHEAD_US);
+    core_work_us <= SHARED_CORE_LOAD_MAX * scenario.timing.period_ns as f64 / 1e3
+}
+
 impl Plan {
     pub fn new(scenario: &Scenario) -> Self {
         Self::for_cores(scenario, count_cores(), scenario.polling.is_none() && are_cores_free())
@@ -185,13 +202,16 @@ impl Plan {
             + checker_us;
         // Workers that saturate the cores at a higher priority would starve the checker.
         let is_light = !has_heavy_flood(scenario) && total_us <= period_us * core_count as f64 / 2.0;
-        let shares_cores = is_automatic && !is_busy && is_light;
-        let polling = scenario.polling.unwrap_or(match (is_busy, shares_cores) {
-            (true, _) => Polling::Busy,
-            (_, true) => Polling::Hybrid,
+        let takes_turns = is_automatic && !is_busy && is_light;
+        let spares_core = takes_turns && !has_slow_steps && can_spare_core(scenario, &workload, core_count);
+        let shares_cores = takes_turns && !spares_core;
+        let polling = scenario.polling.unwrap_or(match (is_busy, spares_core, shares_cores) {
+            (true, ..) => Polling::Busy,
+            (_, true, _) => Polling::Yield,
+            (.., true) => Polling::Hybrid,
             _ => Polling::Sleep,
         });
-        let shared_delay_ns = match (shares_cores, shares_device_threads) {
+        let shared_delay_ns = match (takes_turns, shares_device_threads) {
             _ if has_slow_steps => None,
             // Replicas that share a core receive their frames in turn.
             (true, _) => Some(timing.compute_default_sensor_delay(usize::MAX)),
@@ -219,7 +239,7 @@ impl Plan {
                 .max(shared_delay_ns.filter(|_| scenario.has_default_sensor_delay).unwrap_or(0)),
             polling,
             shares_cores,
-            is_real_time: (polling == Polling::Sleep || shares_cores) && is_light && !has_slow_steps,
+            is_real_time: (polling == Polling::Sleep || takes_turns) && is_light && !has_slow_steps,
             has_namespaces: false,
             monitors_cores: polling != Polling::Busy,
             reports_scheduling: true,

@@ -1,6 +1,7 @@
 //! Starts, stops and measures the process of one or more nodes.
 
 use crate::child::{CHILD_COMMAND, LAUNCH_VARIABLE, Launch};
+use crate::cores::{list_allowed_cores, move_process_to_own_cores, restrict_thread};
 use anyhow::{Context, Result, bail};
 use quorumloop_files::entry::ProcessChange;
 use quorumloop_node::ProcessUsage;
@@ -108,7 +109,14 @@ impl NodeProcess {
         if self.launch.process.node_ids.len() >= HUGE_PAGE_NODE_COUNT_MIN {
             command.env("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
         }
-        let child = command.spawn().context("cannot start a node process")?;
+        // The process inherits the cores of this thread, and its start must not take those of the other replicas.
+        let own_cores = list_allowed_cores()?;
+        if self.launch.plan.shares_cores && !self.launch.placement.cores.is_empty() {
+            restrict_thread(&self.launch.placement.cores)?;
+        }
+        let child = command.spawn().context("cannot start a node process");
+        restrict_thread(&own_cores)?;
+        let child = child?;
         self.running = Some(Running {
             child,
             created_at: Instant::now(),
@@ -122,7 +130,12 @@ impl NodeProcess {
 
     pub fn kill_process(&mut self) {
         if let Some(mut running) = self.running.take() {
-            // This fails only if the process has already exited.
+            // These calls fail only if the process has already exited.
+            if !self.launch.plan.shares_cores && self.launch.placement.shares_replica_core {
+                // An exit takes milliseconds, which the other replicas on its cores need.
+                _ = kill_process(Pid::from_child(&running.child), Signal::STOP);
+                _ = move_process_to_own_cores(running.child.id());
+            }
             _ = running.child.kill();
             self.unreaped = Some(running.child);
         }

@@ -79,6 +79,8 @@ pub struct SystemHost {
     pub(crate) polled_lanes: Vec<bool>,
     /// The worker's last poll was idle, but skipped a lane that another worker was using.
     pub(crate) is_throttled: bool,
+    /// All nodes read this machine's clock, which is then their reference whatever the kernel says about its error.
+    pub has_exact_clock: bool,
     /// The worker polls without a pause, on a thread of its own.
     pub(crate) has_own_core: bool,
     pub(crate) stall_duration: Time,
@@ -137,6 +139,7 @@ impl SystemHost {
             first_lane: None,
             clock: read_system_clock(),
             is_throttled: false,
+            has_exact_clock: false,
             has_own_core: false,
             stall_duration: 0,
             has_polled: false,
@@ -321,6 +324,9 @@ impl Host for SystemHost {
     }
 
     fn read_clock_error_bound(&mut self) -> Option<Time> {
+        if self.has_exact_clock {
+            return Some(0);
+        }
         Some(crate::read_clock_error_bound().ok()??.as_nanos() as Time)
     }
 

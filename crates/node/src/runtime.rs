@@ -42,11 +42,23 @@ pub enum Polling {
     Sleep,
     /// Like [`Self::Yield`] from just before the tick until the period's work is done, then sleeps.
     Hybrid,
+    /// Like [`Self::Hybrid`] for the only worker of a core. It does not yield, because the kernel would then run a thread of the idle
+    /// policy. Only the launcher knows that a core has no other worker, so no file can select this.
+    #[serde(skip)]
+    ExclusiveHybrid,
 }
 
 impl Polling {
     pub fn can_sleep(self) -> bool {
-        matches!(self, Self::Sleep | Self::Hybrid)
+        self == Self::Sleep || self.is_hybrid()
+    }
+
+    pub fn is_yielding(self) -> bool {
+        matches!(self, Self::Yield | Self::Hybrid)
+    }
+
+    fn is_hybrid(self) -> bool {
+        matches!(self, Self::Hybrid | Self::ExclusiveHybrid)
     }
 }
 
@@ -56,7 +68,7 @@ impl fmt::Display for Polling {
             Self::Busy => "busy",
             Self::Yield => "yield",
             Self::Sleep => "sleep",
-            Self::Hybrid => "hybrid",
+            Self::Hybrid | Self::ExclusiveHybrid => "hybrid",
         })
     }
 }
@@ -301,6 +313,8 @@ fn run_workers(
     hosts[0].has_own_core = polling == Polling::Busy && hosts.len() == 1;
     let sleeping_hosts = hosts.to_vec();
     let mut sleep = create_sleep(&sleeping_hosts);
+    // The polls of a checkpoint take over 100 us each, and the actuator node on the same core may hold votes meanwhile.
+    let turn_poll_count = if polling.is_yielding() && hosts.len() == 1 { 1 } else { TURN_POLL_COUNT };
     let mut initialization_at = Time::MIN;
     // A step process runs in its worker's place.
     let never_waits = hosts[0].has_own_core && !hosts[0].get_node().cluster.program.is_isolated();
@@ -314,7 +328,7 @@ fn run_workers(
         }
         for (worker, host) in workers.iter_mut().zip(&mut *hosts) {
             host.polled_lanes.fill(false);
-            let polls = (0..TURN_POLL_COUNT).map(|_| worker.poll(host));
+            let polls = (0..turn_poll_count).map(|_| worker.poll(host));
             match polls.inspect(|poll| has_worked |= *poll == Poll::Busy).find(|poll| *poll != Poll::Busy) {
                 Some(Poll::Idle { wake_at: due_at, is_throttled }) => {
                     (wake_at, host.is_throttled) = (wake_at.min(due_at), is_throttled)
@@ -332,7 +346,7 @@ fn run_workers(
             limit.pause_if_due(&mut hosts[0]);
         }
         // Also while it is busy, or a replica that catches up would keep a device node from their common core.
-        if polling == Polling::Yield || polling == Polling::Hybrid {
+        if polling.is_yielding() {
             std::thread::yield_now();
         }
         if is_busy || polling == Polling::Yield {
@@ -357,7 +371,7 @@ fn run_workers(
             continue;
         }
         let mut duration = wake_at.min(initialization_at).saturating_sub(clock.monotonic);
-        if polling == Polling::Hybrid {
+        if polling.is_hybrid() {
             let phase = clock.now.rem_euclid(timing.period_ns);
             duration = if phase < timing.get_hop_time(0, 3) {
                 0

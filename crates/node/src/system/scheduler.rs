@@ -1,7 +1,12 @@
 //! Real-time scheduling and core affinity.
 
 use rustix::thread::{CpuSet, sched_setaffinity};
+use std::cell::Cell;
 use std::io;
+use std::time::{Duration, Instant};
+
+/// The least work between two yields of [`yield_if_idle`], whose system calls take about a microsecond.
+const YIELD_INTERVAL: Duration = Duration::from_micros(20);
 
 fn set_policy(policy: libc::c_int, priority: i32) -> io::Result<()> {
     let parameters = libc::sched_param { sched_priority: priority };
@@ -33,9 +38,14 @@ fn get_policy() -> libc::c_int {
 /// Call often in long work. The kernel now and then runs a thread of the idle policy in place of a worker, and would not
 /// end that before its next tick.
 pub fn yield_if_idle() {
+    thread_local!(static CHECKED_AT: Cell<Instant> = Instant::now().into());
+    if CHECKED_AT.get().elapsed() < YIELD_INTERVAL {
+        return;
+    }
     if get_policy() == libc::SCHED_IDLE {
         std::thread::yield_now();
     }
+    CHECKED_AT.set(Instant::now());
 }
 
 /// True if the calling thread has a real-time policy, which it may have inherited.
