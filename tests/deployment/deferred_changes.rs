@@ -30,14 +30,19 @@ fn a_trip_reaches_replicas_whose_running_file_exceeds_one_response() {
     assert!(site.run_command("trip --all", 0).contains("Using generation 0"));
 }
 
-#[test]
-fn a_loop_returns_tripped_once_its_actuator_node_has_run_the_deferred_removal() {
+fn restart_actuator_into_deferred_removal() -> Site {
     let mut site = Site::install_hosts(2);
     site.command_loop("site0/0,site0/1", 700, 1);
     site.edit_configuration("loop_count = 2", "loop_count = 1");
     site.run_command("apply --defer --allow-removal", 0);
     site.stop_node("actuator0", Signal::TERM);
     site.start_hosts(&["actuator0"]);
+    site
+}
+
+#[test]
+fn a_loop_returns_tripped_once_its_actuator_node_has_run_the_deferred_removal() {
+    let site = restart_actuator_into_deferred_removal();
     site.edit_configuration("loop_count = 1", "loop_count = 2");
     site.run_command("apply --allow-restart", 0);
     wait_until("the trip of the returning loop", || site.fetch_operator_trips().len() == 1);
@@ -46,12 +51,7 @@ fn a_loop_returns_tripped_once_its_actuator_node_has_run_the_deferred_removal() 
 
 #[test]
 fn a_loop_returns_tripped_if_its_actuator_node_has_stopped_again_after_the_deferred_removal() {
-    let mut site = Site::install_hosts(2);
-    site.command_loop("site0/0,site0/1", 700, 1);
-    site.edit_configuration("loop_count = 2", "loop_count = 1");
-    site.run_command("apply --defer --allow-removal", 0);
-    site.stop_node("actuator0", Signal::TERM);
-    site.start_hosts(&["actuator0"]);
+    let mut site = restart_actuator_into_deferred_removal();
     site.stop_node("actuator0", Signal::TERM);
     site.edit_configuration("loop_count = 1", "loop_count = 2");
     site.run_command("apply --allow-restart", 1);
