@@ -4,9 +4,11 @@ use crate::LoopSet;
 
 #[derive(Clone, Default)]
 pub struct Backlog {
-    /// They have had a decided slot to execute ever since the last tick, and their step is slow or lacks an artifact.
+    /// They have had a decided slot to execute ever since the last tick.
     pub recent_loops: LoopSet,
-    /// They had one throughout the last period. They propose no value in
+    /// They had one throughout the last period.
+    pub delayed_loops: LoopSet,
+    /// The part of those whose step is slow or lacks an artifact. They propose no value in
     /// this period. If their peers lag too, the loop so skips periods until a step can start at its tick.
     pub lasting_loops: LoopSet,
     /// They are among `lasting_loops`, or were in the last period. One replica without a backlog cannot meet a deadline
@@ -21,8 +23,10 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub fn enter_period(&mut self, unexecuted_loops: LoopSet) {
-        self.catching_up_loops = self.lasting_loops | self.recent_loops;
-        self.lasting_loops = std::mem::replace(&mut self.recent_loops, unexecuted_loops);
+    /// Executing a step that is not among `slow_loops` costs less than fetching, verifying and installing a certificate.
+    pub fn enter_period(&mut self, unexecuted_loops: LoopSet, slow_loops: LoopSet) {
+        self.delayed_loops = std::mem::replace(&mut self.recent_loops, unexecuted_loops);
+        let lasting_loops = self.delayed_loops & slow_loops;
+        self.catching_up_loops = std::mem::replace(&mut self.lasting_loops, lasting_loops) | lasting_loops;
     }
 }

@@ -17,6 +17,7 @@ mod fence;
 mod fetch_window;
 mod frame_layout;
 mod late_joins;
+mod late_streak;
 mod lineage;
 mod log;
 mod memory;

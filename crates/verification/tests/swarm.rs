@@ -120,3 +120,14 @@ fn all_nodes_follow_a_replica_to_the_shift_of_a_quorum() {
 fn a_restart_with_the_clock_behind_keeps_agreement() {
     run_schedule(&get_scenario("clock-async"), 5370, false).unwrap();
 }
+
+/// A few of these seeds break the rules of an overload unless those end: by observations of an expired period, or beside a source whose frames
+/// arrive between the usual cutoff and the later one.
+#[test]
+fn a_liar_sustains_no_overload() {
+    let scenarios = get_scenarios().into_iter().filter(|scenario| scenario.has_lockstep_loops);
+    Vec::from_iter(scenarios).par_iter().for_each(|scenario| {
+        let summary = run_schedules(scenario, 0..180, 3, 1);
+        assert_eq!(summary.violations, BTreeMap::new(), "scenario={}", scenario.name);
+    });
+}

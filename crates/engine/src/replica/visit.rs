@@ -121,7 +121,7 @@ impl Visit {
         let purpose = Purpose::ALL.iter().position(|&purpose| purpose == self.purpose).expect("ALL has the purpose");
         writer.write_words([self.wall.now as u64, self.wall.monotonic as u64, purpose as u64]);
         writer.write_words([self.is_repeat, self.is_stopping, self.is_worker_busy].map(u64::from));
-        writer.write_words([self.other_load.late_count as u64, self.other_load.unfinished_count as u64]);
+        writer.write_word(self.other_load.late_count as u64);
         for loops in self.suspended_loops {
             writer.write_word(loops.into_iter().count() as u64);
             loops.into_iter().for_each(|index| writer.write_word(index as u64));
@@ -140,7 +140,7 @@ impl Visit {
         (self.wall, self.purpose) =
             (Clock { now: now as Time, monotonic: monotonic as Time }, Purpose::ALL[purpose as usize]);
         [self.is_repeat, self.is_stopping, self.is_worker_busy] = reader.read_words().map(|flag| flag != 0);
-        self.other_load = Load { late_count: reader.read_size(), unfinished_count: reader.read_size() };
+        self.other_load = Load { late_count: reader.read_size() };
         self.suspended_loops = std::array::from_fn(|_| (0..reader.read_size()).map(|_| reader.read_size()).collect());
         self.resumable_ids.clear();
         self.resumable_ids.extend((0..reader.read_size()).flat_map(|_| reader.read_words::<1>()));

@@ -6,7 +6,7 @@ use crossbeam_utils::CachePadded;
 use quorumloop_protocol::Load;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-/// Each word holds both counts of a [`Load`], so that one addition updates a sum.
+/// Each word is the `late_count` of a [`Load`].
 pub struct WorkerLoads {
     lanes: Vec<AtomicU64>,
     workers: Vec<CachePadded<AtomicU64>>,
@@ -22,10 +22,8 @@ impl WorkerLoads {
 
     #[inline]
     pub fn set_load(&self, node: &Node, lane_index: usize, load: Load, is_worker_busy: bool) {
-        let add_overhead =
-            |count| (count + if is_worker_busy && count > 0 { SHARD_OVERHEAD_LOOP_COUNT } else { 0 }) as u64;
-        let (word, lane) =
-            (add_overhead(load.late_count) << 32 | add_overhead(load.unfinished_count), &self.lanes[lane_index]);
+        let overhead = if is_worker_busy && load.late_count > 0 { SHARD_OVERHEAD_LOOP_COUNT } else { 0 };
+        let (word, lane) = ((load.late_count + overhead) as u64, &self.lanes[lane_index]);
         if lane.load(Relaxed) != word {
             let difference = word.wrapping_sub(lane.swap(word, Relaxed));
             self.workers[node.get_usual_worker(lane_index)].fetch_add(difference, Relaxed);
@@ -37,8 +35,6 @@ impl WorkerLoads {
     pub fn get_other_load(&self, node: &Node, lane_index: usize) -> Load {
         let words = [&*self.workers[node.get_usual_worker(lane_index)], &self.lanes[lane_index]];
         let [total, own] = words.map(|word| word.load(Relaxed));
-        let subtract_counts =
-            |shift: u32| ((total >> shift) as i32).saturating_sub((own >> shift) as i32).max(0) as usize;
-        Load { late_count: subtract_counts(32), unfinished_count: subtract_counts(0) }
+        Load { late_count: (total.wrapping_sub(own) as i64).max(0) as usize }
     }
 }

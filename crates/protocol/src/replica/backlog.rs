@@ -26,7 +26,7 @@ impl Replica {
 
     /// Call at each tick. The period selects the loop, so that the replicas free the same one for its next slot.
     pub(super) fn select_starved_loop(&mut self) {
-        let waiting_loops = self.unexecuted_loops & self.executor.get_waiting_loops(Priority::Decided);
+        let waiting_loops = self.backlog.delayed_loops & self.executor.get_waiting_loops(Priority::Decided);
         let is_starved = |index: usize| {
             let next_slot = self.executor.loops[index].position.slot + 1;
             self.log.find_entry(index, next_slot).is_some()

@@ -29,9 +29,11 @@ impl Replica {
             let [recovered_loops, mispredicted_loops] = self.agreement.select_recovered_loops(decided);
             self.recovered_loops = (self.recovered_loops - loops) | recovered_loops;
             self.mispredicted_loops = (self.mispredicted_loops - loops) | mispredicted_loops;
-            let periods = self.open_next_slots(decided);
+            let is_overloaded = self.is_overloaded();
+            let periods = self.open_next_slots(decided, (loops - self.overload.strict_loops).keep_if(is_overloaded));
             let late_loops = (loops & self.voting_loops) - self.timely_loops;
             self.overload.note_decisions(loops, late_loops, self.settings.timing, self.clock.now);
+            self.extend_late_streaks(late_loops.keep_if(is_overloaded));
             self.unexecuted_loops |= loops;
             self.executable_loops |= loops;
             self.early_voted_loops -= loops;
@@ -60,15 +62,16 @@ impl Replica {
     }
 
     /// Opens the slots after `decided`, those of consecutive loops with equal names together. Returns a range with the decided periods.
-    fn open_next_slots(&mut self, decided: SlotSet) -> RangeInclusive<Period> {
+    /// `exempt_loops` skip no period.
+    fn open_next_slots(&mut self, decided: SlotSet, exempt_loops: LoopSet) -> RangeInclusive<Period> {
         let (timing, now, mut first_period, mut last_period) =
             (self.settings.timing, self.clock.now, Period::MAX, Period::MIN);
-        let (mut run, mut run_key, is_overloaded) = (SlotSet::EMPTY, None, self.is_overloaded());
+        let (mut run, mut run_key) = (SlotSet::EMPTY, None);
         for slot in decided {
             let (index, mut earliest_period) = (get_loop_index(slot), 0);
             let id = self.log.heads[index].get_open_slot_id();
             // A skipped period would contest the next slot, and its ballot would prolong an overload.
-            if self.agreement.is_contested(slot) && !is_overloaded {
+            if self.agreement.is_contested(slot) && !exempt_loops.contains(index) {
                 let budget = &mut self.progress[index].late_join_budget;
                 let period = budget.note_decision(timing, id.previous_period, now, self.timely_loops.contains(index));
                 earliest_period = if period > id.previous_period + 1 { period } else { 0 };

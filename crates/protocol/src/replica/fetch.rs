@@ -1,13 +1,14 @@
 //! When to ask peers for missing messages, and the replies to their requests.
 
-use super::Replica;
+use super::{Progress, Replica};
 use crate::agreement::{get_loop_index, get_other_slot};
 use crate::deferred::get_reply_slot_count;
 use crate::requests::{PartialReply, Requests};
 use crate::transfer::split_certificate;
 use crate::{
-    BALLOT_START_HOP_COUNT, Effects, FETCH_INTERVAL_PERIODS_MAX, LOG_LENGTH, LOG_REPLY_SLOT_COUNT, LoopSet,
-    OVERLOAD_LOOP_COUNT, REPLY_SIZE_MAX, ROTATION_PERIODS, SHARD_SIZE_MAX, STALL_PERIODS, SlotSet,
+    BALLOT_START_HOP_COUNT, Effects, FETCH_INTERVAL_PERIODS_MAX, LATE_CUTOFF_HOP_COUNT, LOG_LENGTH,
+    LOG_REPLY_SLOT_COUNT, LoopSet, OVERLOAD_LOOP_COUNT, REPLY_SIZE_MAX, ROTATION_PERIODS, SHARD_SIZE_MAX,
+    STALL_PERIODS, SlotSet,
 };
 use arrayvec::ArrayVec;
 use quorumloop_wire::{Body, CHECKPOINT_PART_SIZE, Message, ReplicaSet, Request, SlotId, SlotIndex, Time};
@@ -36,15 +37,7 @@ impl Replica {
     pub(super) fn postpone_fetches(&mut self, loops: LoopSet) {
         let fetch_at = self.get_postponed_fetch_time();
         let in_flight_until = self.sending_at + self.settings.timing.delay_bound_ns;
-        // A round of the late loops of an overload can take a period.
-        let slow_loops = if self.overload.is_caused_by_load() {
-            loops - self.fetch_window.get_overtaken_loops()
-        } else {
-            LoopSet::EMPTY
-        };
         for index in loops {
-            let is_late = slow_loops.contains(index) && self.log.heads[index].period + 1 < self.period;
-            let fetch_at = fetch_at + if is_late { self.settings.timing.period_ns } else { 0 };
             let progress = &mut self.progress[index];
             (progress.fetch_at, progress.in_flight_until) = (fetch_at.max(progress.fetch_at), in_flight_until);
         }
@@ -67,7 +60,17 @@ impl Replica {
         answered.into_iter().for_each(|index| self.fetch_window.release_loops(LoopSet::from_iter([index])));
         if !(answered | (loops & self.undecided_loops)).is_empty() {
             self.fetch_check_at = Time::MIN;
+        } else if self.overload.is_worker_busy && !self.has_slow_rounds() {
+            self.fetch_check_at = self.fetch_check_at.min(self.settings.timing.get_hop_time(self.period, 2));
         }
+    }
+
+    /// True if so many loops of a busy worker are undecided that a round can take a period. A `FETCH` for each would add to the load
+    /// of the peer that they wait for.
+    #[inline]
+    fn has_slow_rounds(&self) -> bool {
+        self.overload.is_worker_busy
+            && self.undecided_loops.count_members() + self.overload.other_load.late_count > OVERLOAD_LOOP_COUNT
     }
 
     fn needs_certificate(&self, index: usize) -> bool {
@@ -109,15 +112,23 @@ impl Replica {
         let windowed_loops = awaiting_loops | outdated_loops | (overtaken_loops & late_loops);
         let interval_min = if late_loops.count_members() > OVERLOAD_LOOP_COUNT { timing.period_ns } else { 0 };
         self.fetch_window.release_loops(self.loops - windowed_loops);
-        // A loop that waits for an overload to drain lacks nothing, unless its peers lead.
+        // A loop that waits for the next tick lacks nothing, unless its peers lead.
         let loops =
             (self.undecided_loops - (self.overload.waiting_loops - observed_loops - overtaken_loops)) | outdated_loops;
         let waiting_loops = windowed_loops - self.fetch_window.admitted_loops;
+        let slow_loops =
+            (self.voting_loops - overtaken_loops - self.overload.resuming_loops).keep_if(self.has_slow_rounds());
         for index in waiting_loops.rotate_members(self.fetch_window.next_index).chain(loops - waiting_loops) {
             let (head, slot) = (self.log.heads[index], self.agreement.get_open_slot(index));
             let hop_count = if self.agreement.is_contested(slot) { BALLOT_START_HOP_COUNT } else { 2 };
             let first_time = if outdated_loops.contains(index) {
                 Time::MIN
+            } else if slow_loops.contains(index) {
+                let Progress { in_flight_until, opened_at, .. } = self.progress[index];
+                let silent_at = in_flight_until.max(opened_at) + offset + timing.period_ns;
+                // Until then the loop may only be waiting for its frames.
+                let observed_at = timing.get_hop_time(self.period, LATE_CUTOFF_HOP_COUNT + 1);
+                if observed_loops.contains(index) { silent_at } else { silent_at.max(observed_at) }
             } else {
                 timing.get_hop_time(head.period + 1, hop_count)
             };
@@ -282,14 +293,28 @@ impl Replica {
             slots.set_member(get_other_slot(open_slot), (0..slot_count).contains(&distance));
             // A peer in the same slot has asked before that vote arrived. Repeating it would double the load of a slow round.
             let needs_readings = self.requests[peer].requests[index].1.missing_value.is_some();
-            let is_crossed =
-                distance < 0 && !needs_readings && self.clock.monotonic < self.progress[index].in_flight_until;
-            slots.set_member(open_slot, distance < slot_count && !is_crossed);
+            let is_crossed = distance < 0 && !needs_readings && self.is_vote_in_flight(index);
+            // One that lacks only the last decision keeps the vote until its next slot opens.
+            let is_deferred = distance == 0 && self.reads_requests_late() && self.is_vote_in_flight(index);
+            slots.set_member(open_slot, distance < slot_count && !is_crossed && !is_deferred);
         }
         self.agreement.resend_votes(peer, slots, effects, |slot| {
             let (open_slot, request) = self.requests[peer].requests[get_loop_index(slot)];
             if open_slot == self.agreement.get_slot_id(slot) { request } else { Request::default() }
         });
+    }
+
+    /// True if the worker's other work can delay a request by half a period. A stall alone also makes a worker busy.
+    #[inline]
+    fn reads_requests_late(&self) -> bool {
+        self.overload.is_worker_busy && self.progress.len() + self.overload.other_load.late_count > OVERLOAD_LOOP_COUNT
+    }
+
+    /// True if a request can have crossed the last vote in the loop's open slot.
+    #[inline]
+    fn is_vote_in_flight(&self, index: usize) -> bool {
+        let read_delay = if self.reads_requests_late() { self.settings.timing.period_ns / 2 } else { 0 };
+        self.clock.monotonic < self.progress[index].in_flight_until + read_delay
     }
 
     /// After a stall, this replica finds requests for all loops, and the replies would delay the next period. Call with
@@ -309,10 +334,15 @@ impl Replica {
         let has_observed = |replica, slot| self.agreement.find_observed_period(replica, slot).is_some();
         let is_later = |slot| self.agreement.get_slot_id(slot) > *requested_id && has_observed(peer, slot);
         let is_crossed = || match self.agreement.find_slot(index, *requested_id) {
-            _ if self.clock.monotonic >= self.progress[index].in_flight_until => false,
+            _ if !self.is_vote_in_flight(index) => false,
             Some(slot) if slot == open_slot => request.missing_value.is_none(),
             Some(slot) => {
-                !has_observed(self.replica_index, open_slot) && self.agreement.has_observed_decision(peer, slot)
+                // Otherwise the vote in flight is one of the next slot.
+                let is_last_vote = !has_observed(self.replica_index, open_slot);
+                let committed_at = self.agreement.get_milestones(slot, self.clock.now).committed_at;
+                let is_recent =
+                    self.reads_requests_late() && self.clock.now < committed_at + self.settings.timing.period_ns / 2;
+                (is_last_vote || is_recent) && self.agreement.has_observed_decision(peer, slot)
             }
             None => false,
         };

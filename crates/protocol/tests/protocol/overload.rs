@@ -1,6 +1,7 @@
 //! What a replica leaves out when it is late, so that an overload does not sustain itself.
 
 use crate::fixture::{EPOCH, Node, TIMING, create_checkpoint, create_fetch, create_input};
+use quorumloop_protocol::{Load, OVERLOAD_LOOP_COUNT};
 use quorumloop_wire::{Body, Request, Status};
 
 /// Replica 0 observes `hop_count` hops after the tick, in a slot that a peer has contested.
@@ -153,5 +154,35 @@ fn a_voting_peer_gets_no_certificate_of_a_slot_that_it_has_executed() {
         node.replica.answer_requests(1, 1, &mut node.recorder);
         let has_certificate = node.has_sent(1, |body| matches!(body, Body::Checkpoint(_)));
         assert_eq!(has_certificate, is_sent, "slot={slot}, has_state={has_state}");
+    }
+}
+
+/// Replica 0 has decided slot 1 at 1Δ of the next period, and has then observed in slot 2. Replica 1 asks for slot 1 at `hop_count`.
+fn answer_late_request(hop_count: i64, is_busy: bool) -> Node {
+    let mut node = Node::start_voting(0);
+    node.replica.set_worker_load(Load { late_count: OVERLOAD_LOOP_COUNT }, is_busy);
+    node.receive_frame(EPOCH + 1, b"true");
+    node.receive_message(&[1, 2], 1, Body::Observed(create_input(EPOCH + 1, b"true").compute_digest()));
+    node.receive_message(&[1, 2], 1, Body::CommitObserved);
+    node.observe_slot(2);
+    node.set_time(EPOCH + 2, hop_count);
+    node.receive_message(&[1], 1, Body::Fetch(Request { is_current: true, ..Request::default() }));
+    node.apply_rules();
+    node.recorder.sent.clear();
+    node.replica.answer_requests(1, usize::MAX, &mut node.recorder);
+    node
+}
+
+#[test]
+fn a_busy_worker_takes_a_request_within_half_a_period_as_crossed() {
+    for (hop_count, is_busy, expected) in
+        [(3, false, [true; 2]), (3, true, [false; 2]), (5, true, [true, false]), (7, true, [true; 2])]
+    {
+        let node = answer_late_request(hop_count, is_busy);
+        let replies = [
+            node.has_sent(1, |body| matches!(body, Body::Logged(_))),
+            node.has_sent(2, |body| matches!(body, Body::Readings(_))),
+        ];
+        assert_eq!(replies, expected, "hop_count={hop_count}, is_busy={is_busy}");
     }
 }

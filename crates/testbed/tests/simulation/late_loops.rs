@@ -120,12 +120,11 @@ fn a_replica_that_lacks_one_slot_after_a_long_stall_fetches_no_certificates() {
 }
 
 #[test]
-#[should_panic(expected = "periods have misses")]
-fn known_issue_four_shards_on_one_slow_worker_miss_over_4_periods_after_a_stall() {
+fn four_shards_on_one_slow_worker_miss_at_most_4_further_periods_after_a_stall() {
     expect_recovery("worker_count = 1; shard_size = 50", Pause(20), &PHASES, 4);
 }
 
-/// A quiet period takes this worker over half of the period. Without the drain, 14 to 26 further periods have misses.
+/// A quiet period takes this worker over half of the period.
 #[test]
 fn a_stall_does_not_sustain_an_overload_of_500_loops() {
     expect_recovery(

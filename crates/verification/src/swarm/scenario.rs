@@ -1,6 +1,6 @@
 //! The families of fault schedules, and what each promises.
 
-use quorumloop_protocol::{DRAIN_PERIODS_MAX, STALL_PERIODS};
+use quorumloop_protocol::STALL_PERIODS;
 use quorumloop_wire::Period;
 
 /// The fault that lasts to the end of the run.
@@ -129,6 +129,8 @@ pub struct Scenario {
     pub has_slow_steps: bool,
     /// The shard has 16 to 70 simulated loops, which compete for the buffers that they share.
     pub has_wide_shard: bool,
+    /// The shard's loops have the same faults, delays and adversary, which also observes true values too late for their deadline.
+    pub has_lockstep_loops: bool,
     /// The replicas count as busy, so that their late loops wait for each other.
     pub has_busy_workers: bool,
     /// Faults start within at most this many periods.
@@ -284,7 +286,11 @@ pub fn get_scenarios() -> Vec<Scenario> {
         ("wide-partition", CORRECT, Net::Partition(1), Node::None, 16, 40, Masked),
         ("wide-busy-sync", Byzantine, Net::None, Node::None, 1, 0, Masked),
         ("wide-busy-partition", CORRECT, Net::Partition(1), Node::None, 16, 40, Masked),
-        ("wide-busy-async", Byzantine, Net::Asynchrony, Node::None, 12, 0, Recovers(11 + DRAIN_PERIODS_MAX)),
+        ("wide-busy-async", Byzantine, Net::Asynchrony, Node::None, 12, 0, Recovers(11)),
+        ("wide-lockstep-pause-consistent", Byzantine, Net::None, Node::Pause(1), 2, 3, Recovers(11)),
+        ("wide-lockstep-async", Byzantine, Net::Asynchrony, Node::None, 4, 0, Recovers(11)),
+        ("wide-busy-lockstep-pause-consistent", Byzantine, Net::None, Node::Pause(1), 2, 3, Recovers(11)),
+        ("wide-busy-lockstep-async", Byzantine, Net::Asynchrony, Node::None, 4, 0, Recovers(11)),
         ("wide-restart-many", Crash(50), Net::Asynchrony, Node::Restarts(2, 4), 30, 0, Recovers(150)),
     ];
     let mut rows = rows.map(|row| (row.0.to_string(), row.1, row.2, row.3, row.4, row.5, row.6)).to_vec();
@@ -331,6 +337,7 @@ pub fn get_scenarios() -> Vec<Scenario> {
             has_false_base: name.contains("false-base"),
             has_slow_steps: name == "slow-steps",
             has_wide_shard: name.starts_with("wide-"),
+            has_lockstep_loops: name.contains("-lockstep-"),
             has_busy_workers: name.contains("-busy-"),
             has_sensor_delay: name.starts_with("delayed-"),
             name, permanent_fault, network_fault, node_fault, onset_periods, sustained_periods, expectation,

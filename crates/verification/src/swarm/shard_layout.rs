@@ -3,7 +3,7 @@
 use super::scenario::{Expectation, NetworkFault, NodeFault, Scenario};
 use super::schedule::Schedule;
 use crate::random::Random;
-use quorumloop_protocol::SHARD_SIZE_MAX;
+use quorumloop_protocol::{LATE_BALLOT_LOOP_COUNT, OVERLOAD_LOOP_COUNT, SHARD_SIZE_MAX};
 use quorumloop_wire::Period;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -49,6 +49,9 @@ impl ShardLayout {
         let random = &mut Random::new(xxh3_64_with_seed(scenario.name.as_bytes(), seed));
         let is_short = scenario.onset_periods + scenario.sustained_periods <= SHORT_PERIODS_MAX;
         let (secondary_count, idle_count) = match random.draw_index(100) {
+            _ if scenario.has_lockstep_loops => {
+                (random.draw_item(&[OVERLOAD_LOOP_COUNT, OVERLOAD_LOOP_COUNT, LATE_BALLOT_LOOP_COUNT]), 0)
+            }
             _ if scenario.has_wide_shard => (random.draw_item(&[15, 15, 31, 69]), random.draw_item(&[0, 0, 70])),
             0..60 => (0, 0),
             60..85 if is_short => (random.draw_item(&[1, 1, 1, 2, 3]), 0),
@@ -90,6 +93,9 @@ impl ShardLayout {
             copy
         };
         let secondary_loops = self.secondary_loops.iter().map(|secondary| {
+            if schedule.scenario.has_lockstep_loops {
+                return copy_schedule(secondary.loop_index);
+            }
             let (mut copy, mut random) = (copy_schedule(secondary.loop_index), Random::new(secondary.seed));
             (copy.scenario, copy.seed, copy.early_seed) = (&secondary.scenario, random.draw_seed(), random.draw_seed());
             if !secondary.shares_network {

@@ -11,7 +11,7 @@ use crate::swarm::step::get_first_checkpoint;
 use quorumloop_protocol::{LONG_BALLOT_INTERVAL, LONG_BALLOT_PERIODS, RESET_PERIODS};
 use quorumloop_wire::{
     Ballot, Body, CHECKPOINT_PART_SIZE, Checkpoint, CheckpointId, CheckpointPart, Digest, History, Message, NUMBER_MAX,
-    Period, ReplicaSet, Request, SOURCE_COUNT_MAX, STATUS_SIZE_MAX, SlotId, Status, Value, get_relayed_origins,
+    Period, ReplicaSet, Request, SOURCE_COUNT_MAX, STATUS_SIZE_MAX, SlotId, Status, Time, Value, get_relayed_origins,
 };
 
 /// Forges packets about one slot for one recipient.
@@ -98,6 +98,17 @@ impl Forger<'_> {
             Class::Signature => return vec![Packet::from_signature(self.index, &self.draw_checkpoint())],
         };
         vec![self.create_packet(body)]
+    }
+
+    /// Observes the frames that the recipient has received `age` periods before the packet arrives at `time`.
+    pub fn observe_received_frames(&self, time: Time, age: Period) -> Vec<Packet> {
+        let period = self.schedule.settings.timing.get_period(time + self.schedule.clock_offsets[self.recipient]) - age;
+        let frames = self.view.history.frames.get(&period).filter(|_| period > self.slot.previous_period);
+        let proposal =
+            frames.map(|frames| Proposal { period, variants: frames.map(|frames| frames[self.recipient].variant) });
+        Vec::from_iter(
+            proposal.map(|proposal| self.create_packet(Body::Observed(proposal.to_input().compute_digest()))),
+        )
     }
 
     fn forge_decision(&mut self, proposal: Proposal) -> Packet {

@@ -62,7 +62,10 @@ impl<'a> Adversary<'a> {
                 self.strategy.periodic_forgeries[forgery_index].due_at = time;
                 let (recipient, slot) = (forgery.recipient, view.get_open_slot(forgery.recipient));
                 let main_random = std::mem::replace(&mut self.random, Random::new(forgery.seed));
-                self.send_forgery(view, time, recipient, slot, |forger| forger.forge_packets(forgery.class));
+                self.send_forgery(view, time, recipient, slot, |forger| match forgery.observation_age {
+                    Some(age) => forger.observe_received_frames(time, age),
+                    None => forger.forge_packets(forgery.class),
+                });
                 self.random = main_random;
             }
         }

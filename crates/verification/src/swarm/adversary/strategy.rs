@@ -4,7 +4,7 @@ use crate::random::Random;
 use crate::swarm::packet::Class;
 use crate::swarm::schedule::{HOP, Schedule};
 use quorumloop_protocol::{STALL_PERIODS, Timing};
-use quorumloop_wire::{Checkpoint, REPLICA_COUNT, ReplicaSet, Time};
+use quorumloop_wire::{Checkpoint, Period, REPLICA_COUNT, ReplicaSet, Time};
 use std::collections::HashMap;
 use std::ops::Range;
 
@@ -23,6 +23,8 @@ pub struct PeriodicForgery {
     pub recipient: usize,
     pub phase: Time,
     pub seed: u64,
+    /// In place of `class`: an observation of the recipient's own frames of this many periods ago.
+    pub observation_age: Option<Period>,
     pub due_at: Time,
 }
 
@@ -89,6 +91,7 @@ impl Strategy {
                 recipient,
                 phase,
                 seed,
+                observation_age: None,
                 due_at: 0,
             }));
         }
@@ -98,7 +101,10 @@ impl Strategy {
         if schedule.scenario.has_late_commits {
             strategy.select_late_commits(timing, peers, random);
         }
-        if schedule.scenario.has_voter_attacks() || (schedule.scenario.sustained_periods > 0 && random.draw_chance(30))
+        if schedule.scenario.has_lockstep_loops {
+            strategy.select_late_observations(timing, peers, random);
+        } else if schedule.scenario.has_voter_attacks()
+            || (schedule.scenario.sustained_periods > 0 && random.draw_chance(30))
         {
             strategy.select_omissions(schedule, random);
         }
@@ -134,6 +140,28 @@ impl Strategy {
         for recipient in peers.into_iter().filter(|&peer| peer != excluded_replica) {
             self.reactions[Class::Observation as usize][recipient] = Reaction { percent, phase: None };
             self.reactions[Class::Commit as usize][recipient] = Reaction { percent: 100, phase: commit_phase };
+        }
+    }
+
+    /// Makes replicas that have not observed adopt a period whose deadline has passed or is near, beside other attacks on timing.
+    fn select_late_observations(&mut self, timing: Timing, peers: [usize; 3], random: &mut Random) {
+        match random.draw_index(4) {
+            0 => (self.reactions, self.noise_percent, self.periodic_forgeries) = Default::default(),
+            1 => self.select_late_commits(timing, peers, random),
+            2 => self.select_timing_attack(timing, random),
+            _ => {}
+        }
+        for _ in 0..random.draw_item(&[0, 1, 1, 1, 2]) {
+            let (phase, age) = match random.draw_index(3) {
+                0 => (0, 1),
+                1 => (timing.period_ns - random.draw_item(&[1, HOP / 2, HOP, 2 * HOP]), 0),
+                _ => (draw_phase(timing, random), random.draw_item(&[0, 1, 2])),
+            };
+            let (class, observation_age) = (Class::Observation, Some(age));
+            let recipients = peers.into_iter().filter(|_| random.draw_chance(70));
+            let create_forgery =
+                |recipient| PeriodicForgery { class, recipient, phase, seed: 0, observation_age, due_at: 0 };
+            self.periodic_forgeries.extend(recipients.map(create_forgery));
         }
     }
 

@@ -1,0 +1,1 @@
+# Agreement does not outrun execution
