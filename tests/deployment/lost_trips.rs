@@ -104,15 +104,23 @@ fn a_controllers_own_trip_outlasts_the_loss_of_all_replicas_disks_and_a_restart_
 #[test]
 fn old_disks_from_within_any_earlier_trip_do_not_erase_the_last_one() {
     let mut site = Site::start_breaker_at_power();
+    let read_stopped_files = |site: &mut Site| {
+        site.stop_replicas(Signal::TERM);
+        let files = site.read_checkpoint_files();
+        site.start_replicas();
+        site.wait_for_recovery();
+        files
+    };
     site.trip_loop();
-    let tripped_files = site.read_checkpoint_files();
+    let tripped_files = read_stopped_files(&mut site);
     site.recover_by_trip_and_reset();
-    let reset_files = site.read_checkpoint_files();
+    let reset_files = read_stopped_files(&mut site);
     site.recover_by_trip_and_reset();
     site.trip_loop();
     site.roll_back_replicas(&tripped_files);
+    wait_until("a miss", || site.read_outputs().pop().is_some_and(|output| output.0 == "missed"));
     site.start_replicas();
-    site.wait_for_recovery();
+    site.wait_for_applied_setpoints("0 2");
     site.roll_back_replicas(&reset_files);
     site.start_replicas_without_trip();
     site.recover_by_trip_and_reset();
