@@ -73,3 +73,18 @@ fn a_quick_step_and_the_safe_setpoints_allocate_nothing() {
     // Another test may hold the shared instance at first, which makes this one create another.
     assert!((0..100).any(|_| allocation_counter::measure(&mut run_period).count_total == 0));
 }
+
+#[test]
+#[ignore = "needs clang for wasm32"]
+fn workers_that_call_a_prepared_module_at_once_create_no_instance() {
+    const WORKER_COUNT: usize = 3;
+    let (program, barrier) = (load_source(DEFECTS_SOURCE).program, std::sync::Barrier::new(WORKER_COUNT));
+    program.prepare_switches(WORKER_COUNT).unwrap();
+    let run_worker = || {
+        let mut setpoints = program.get_default_setpoints();
+        barrier.wait();
+        let call_module = || (0..100_000).for_each(|_| program.write_safe_setpoints(&mut setpoints));
+        assert_eq!(allocation_counter::measure(call_module).count_total, 0);
+    };
+    std::thread::scope(|scope| (0..WORKER_COUNT).for_each(|_| _ = scope.spawn(run_worker)));
+}

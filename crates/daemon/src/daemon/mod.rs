@@ -58,7 +58,7 @@ use quorumloop_configuration::management::Handlers;
 use quorumloop_configuration::server::bind_listeners;
 use quorumloop_configuration::settings::SettingsFile;
 use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
-use quorumloop_controller::{PlantSettings, Registry};
+use quorumloop_controller::{DeferredOptimization, PlantSettings, Registry};
 use quorumloop_engine::{
     ActuatorDevice, DeviceKind, Host, LoopName, Node, SensorDevice, Shard, Worker, create_replica_workers,
 };
@@ -118,6 +118,7 @@ pub struct Daemon {
     program_checks: Mutex<ProgramChecks>,
     is_restart_requested: Arc<AtomicBool>,
     responder: Responder,
+    optimization: DeferredOptimization,
     applied_periods: Option<(AppliedPeriods, Node)>,
 }
 
@@ -175,7 +176,6 @@ impl Daemon {
             Ok(()) => tracing::info!("memory is locked"),
             Err(error) => tracing::info!("memory is not locked: {error}"),
         }
-        optimization.start_thread().map_err(classify_system_error)?;
         let reloader = Reloader::new(&configuration, &node, secret_key, registry, data_directory);
         reloader.store_configuration(&configuration);
         Ok(Self {
@@ -200,6 +200,7 @@ impl Daemon {
             program_checks: Mutex::default(),
             is_restart_requested: Arc::default(),
             responder,
+            optimization,
             applied_periods: None,
         })
     }
@@ -410,6 +411,8 @@ impl Daemon {
         }
         host.get_store().set_save_interval(configuration.checkpoint_interval);
         let runtime = open_node.start_threads(workers, &self.scheduling, || Ok(()), report_disk)?;
+        // Only now, because the compiler would take a core from the rejoin.
+        self.optimization.start_thread().map_err(classify_system_error)?;
 
         telemetry.observer.lock_observer().totals.node_settings =
             SettingsFile::parse_text(&configuration.text)?.list_settings(&node);
