@@ -60,6 +60,8 @@ worker, a replica's work fell from 850, 990 and 885 us to 706, 746 and 733, besi
 
 ## A start without the cache
 
+[Winch was built later](quick-rejoin.md#the-module).
+
 Cranelift takes about nine tenths of the loading time. The table has the milliseconds of 5 compilations of the inverter's 135 kB of code, before rewriting, with Wasmtime 51's Python package on 4 cores.
 Its largest function is 39% of that code.
 
