@@ -97,9 +97,9 @@ fn a_trip_stays_latched_through_a_new_epoch_from_old_disks_and_an_actuator_resta
     let actuator = ["at_ms = 100, kind = 'restart', node = 'actuators'"];
     // After its expiry the command asks for power again, so only the latch keeps the site off.
     let command = "at_ms = 20, duration_ms = 20, values = [0, 0, 3], fallback = [500, 0, 1]";
-    // The actuator node refuses a state without the trip. Once both have forgotten it, it continues as that of the unknown state.
+    // Of a state without the trip, the actuator node applies only trips. Once both have forgotten it, it continues as that of the unknown state.
     for (faults, epoch_count, last_call) in [
-        (replicas.to_vec(), 1, (false, TRIP)),
+        (replicas.to_vec(), 1, (true, TRIP)),
         (actuator.to_vec(), 0, (true, TRIP)),
         ([&replicas[..], &actuator].concat(), 1, (true, 4.0)),
     ] {
@@ -269,8 +269,7 @@ fn a_new_epoch_without_readings_keeps_the_held_trip_and_starts_none() {
         let actuations = trace.get_actuations();
         assert!(actuations[10..].iter().all(|actuation| (actuation.setpoints[2] == TRIP) == (mode == TRIP)));
         assert!(!actuations[240].is_applied, "the unknown-state setpoints have replaced what the actuator held");
-        // The empty disks lack the operator's trip, so the actuator node holds that through misses.
-        assert_eq!(actuations.last().map(|last| (last.is_applied, last.setpoints[2])), Some((mode == RUN, mode)));
+        assert_eq!(actuations.last().map(|last| (last.is_applied, last.setpoints[2])), Some((true, mode)));
     }
 }
 
