@@ -45,7 +45,8 @@ impl Adversary<'_> {
 
     /// For a later epoch, for a slot that will never come, or for the recipient's last or next checkpoint.
     fn draw_false_checkpoint(&mut self, head: CheckpointId, head_period: Period, period: Period) -> Checkpoint {
-        let phase = self.schedule.checkpoint_phase + get_checkpoint_offset(self.schedule.loop_index);
+        let phase =
+            self.schedule.checkpoint_phase + get_checkpoint_offset(self.schedule.loop_index, self.schedule.loop_count);
         let last_distance = -(head_period + phase) % CHECKPOINT_PERIODS;
         let shift_head = |distance| (CheckpointId { slot: head.slot + distance, ..head }, head_period + distance);
         let (id, period) = self.random.draw_item(&[
