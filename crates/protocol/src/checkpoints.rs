@@ -1,13 +1,15 @@
 //! Signatures on checkpoints, and the newest certified one.
 
-use crate::certified_state::CheckpointStates;
+use crate::certified_state::CertifiedState;
 use crate::quorum::find_matching;
 use crate::vouchers::Vouchers;
-use crate::{ABANDONING_CHECKPOINT_COUNT, Clock, EVIDENCE_PERIODS, OpenedCertificate, Rejection, Timing};
+use crate::{
+    ABANDONING_CHECKPOINT_COUNT, Clock, EVIDENCE_PERIODS, OpenedCertificate, Rejection, Timing, allocate_bytes,
+};
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
-    Certificate, Checkpoint, CheckpointId, Digest, LoopId, PROOF_SIZE_MAX, Period, PrefetchRange, QUORUM_SIZE,
-    REPLICA_COUNT, ReplicaSet, Time, WEAK_QUORUM_SIZE,
+    Checkpoint, CheckpointId, Digest, LoopId, PROOF_SIZE_MAX, Period, PrefetchRange, QUORUM_SIZE, REPLICA_COUNT,
+    ReplicaSet, Time, WEAK_QUORUM_SIZE,
 };
 
 /// Each replica's newest signature of one kind. The proofs lie apart, because most rules read none.
@@ -29,13 +31,15 @@ struct EarlierEpoch {
     counts_at: Time,
 }
 
-/// This replica's last checkpoint slot.
-#[derive(Clone, Default)]
+/// This replica's state at its last checkpoint slot.
+#[derive(educe::Educe)]
+#[educe(Clone)]
 struct Snapshot {
     id: CheckpointId,
     period: Period,
     /// Computed on first use, which is after the slot's output has left.
     digest: Option<Digest>,
+    state: Box<[u8]>,
     /// The replica had caught up, so it may sign this.
     is_voted: bool,
     needs_signature: bool,
@@ -48,8 +52,8 @@ pub struct Checkpoints {
     /// Before the first certificate: the initial state, in epoch 0.
     pub certified: Checkpoint,
     pub signers: ReplicaSet,
-    /// Those of `certified` and `snapshot`. The first has its evidence, unless there are no `signers`.
-    states: CheckpointStates,
+    /// With the evidence for `certified`, unless there are no `signers`.
+    certified_state: CertifiedState,
     /// The certificate has changed since the caller last stored it.
     pub is_unsaved: bool,
     /// Two replicas signed a state that differs from the snapshot, or two snapshots in a row were disputed.
@@ -76,11 +80,12 @@ pub struct Checkpoints {
 
 impl Checkpoints {
     pub fn new(timing: Timing, loop_id: LoopId, initial_state: &[u8]) -> Self {
+        let (id, state) = (CheckpointId::default(), allocate_bytes(initial_state.len()));
         let mut checkpoints = Self {
             timing,
             certified: Checkpoint { loop_id, ..Checkpoint::default() },
             signers: ReplicaSet::EMPTY,
-            states: CheckpointStates::new(initial_state),
+            certified_state: CertifiedState::new(initial_state),
             is_unsaved: false,
             has_diverged: false,
             is_abandoned: false,
@@ -89,7 +94,7 @@ impl Checkpoints {
             vouchers: Vouchers::new(timing.period_ns),
             restart_fence: Period::MAX,
             initial_state: initial_state.into(),
-            snapshot: Snapshot::default(),
+            snapshot: Snapshot { id, period: 0, digest: None, state, is_voted: false, needs_signature: false },
             unsigned_reset: None,
             reset_state: initial_state.into(),
             reset_digest: Digest::compute(&[initial_state]),
@@ -104,13 +109,13 @@ impl Checkpoints {
         let state_digest = Digest::compute(&[&self.initial_state]);
         self.certified = Checkpoint { loop_id: self.certified.loop_id, state_digest, ..Checkpoint::default() };
         self.signers = ReplicaSet::EMPTY;
-        self.states.set_certified_state(&self.initial_state);
+        self.certified_state.set_state(&self.initial_state);
     }
 
     /// Keeps only the certified checkpoint, and that only if memory corruption has not reached it.
     pub fn clear(&mut self) {
         let is_intact = self.vouchers.get_own_checkpoints().contains(&self.certified)
-            && Digest::compute(&[self.states.get_certified_state()]) == self.certified.state_digest;
+            && Digest::compute(&[self.certified_state.get_state()]) == self.certified.state_digest;
         self.vouchers = Vouchers::new(self.timing.period_ns);
         if is_intact {
             self.vouchers.store_own_checkpoint(self.certified, self.certified)
@@ -122,7 +127,7 @@ impl Checkpoints {
     }
 
     pub fn find_certificate(&self) -> Option<&[u8]> {
-        (!self.signers.is_empty()).then(|| self.states.get_certificate())
+        (!self.signers.is_empty()).then(|| self.certified_state.get_certificate())
     }
 
     /// True if the certificate is of the snapshot, and one more signature would be added to it.
@@ -143,7 +148,7 @@ impl Checkpoints {
     }
 
     pub fn get_certified_state(&self) -> &[u8] {
-        self.states.get_certified_state()
+        self.certified_state.get_state()
     }
 
     /// The later of the snapshot and the certified checkpoint.
@@ -166,7 +171,7 @@ impl Checkpoints {
         let snapshot = &mut self.snapshot;
         (snapshot.id, snapshot.period, snapshot.digest) = (id, period, None);
         (snapshot.is_voted, snapshot.needs_signature) = (is_voted, is_voted);
-        self.states.set_snapshot_state(state);
+        snapshot.state.copy_from_slice(state);
         if self.certified.id == id {
             self.compare_snapshot(self.certified);
         }
@@ -182,7 +187,7 @@ impl Checkpoints {
 
     /// Returns the state of a snapshot that is to be signed and has not been hashed.
     pub fn find_unhashed_state(&self) -> Option<&[u8]> {
-        (self.snapshot.needs_signature && self.snapshot.digest.is_none()).then(|| self.states.get_snapshot_state())
+        (self.snapshot.needs_signature && self.snapshot.digest.is_none()).then_some(&self.snapshot.state)
     }
 
     /// True if the signature of `signer` on `checkpoint` is the second for the slot of [`Self::find_unhashed_state`].
@@ -195,10 +200,10 @@ impl Checkpoints {
     /// Starts loading the fields that a snapshot and its signatures use. They were last used a checkpoint interval ago.
     #[inline]
     pub fn prefetch_fields(&self) {
-        let Self { certified, states, snapshot, signatures, resets, .. } = self;
+        let Self { certified, certified_state, snapshot, signatures, resets, .. } = self;
         let ranges = [
             PrefetchRange::from_value(certified),
-            PrefetchRange::from_value(states),
+            PrefetchRange::from_value(certified_state),
             PrefetchRange::from_value(snapshot),
             PrefetchRange::from_value(&signatures.checkpoints),
             PrefetchRange::from_value(&signatures.expiry_times),
@@ -211,16 +216,15 @@ impl Checkpoints {
     /// Starts loading the memory to which the next snapshot copies its state. It reads one of [`Self::prefetch_fields`].
     #[inline]
     pub fn prefetch_snapshot(&self) {
-        self.states.get_next_snapshot_range().prefetch_lines();
+        PrefetchRange::from_value(&*self.snapshot.state).prefetch_lines();
     }
 
-    /// Starts loading what a signature of `signer` writes, if its proof has `proof_size` bytes.
+    /// Starts loading what a signature of `signer` writes. A store that misses the cache would stall the comparisons after it.
     #[inline]
-    pub fn prefetch_proof(&self, signer: usize, proof_size: usize) {
+    pub fn prefetch_proof(&self, signer: usize) {
         PrefetchRange::from_value(&self.signatures.proofs[signer]).prefetch_lines();
         if self.certified.id < self.snapshot.id {
-            let head_size = Certificate::get_size_max(0) - REPLICA_COUNT * PROOF_SIZE_MAX + QUORUM_SIZE * proof_size;
-            self.states.get_snapshot_head_range(head_size).prefetch_lines();
+            self.certified_state.get_range().prefetch_lines();
         }
     }
 
@@ -235,9 +239,7 @@ impl Checkpoints {
     }
 
     fn get_snapshot_checkpoint(&mut self) -> Checkpoint {
-        self.set_snapshot_digest(
-            self.snapshot.digest.unwrap_or_else(|| Digest::compute(&[self.states.get_snapshot_state()])),
-        )
+        self.set_snapshot_digest(self.snapshot.digest.unwrap_or_else(|| Digest::compute(&[&self.snapshot.state])))
     }
 
     /// Returns true if the snapshot is of `checkpoint`, for which a correct replica vouches.
@@ -364,14 +366,14 @@ impl Checkpoints {
         }
         if checkpoint.state_digest != self.certified.state_digest {
             match checkpoint.is_reset() {
-                false => self.states.certify_snapshot(),
+                false => self.certified_state.set_state(&self.snapshot.state),
                 true if checkpoint.state_digest != self.reset_digest => return,
-                true => self.states.set_certified_state(&self.reset_state),
+                true => self.certified_state.set_state(&self.reset_state),
             }
         }
         let proofs =
             std::array::from_fn(|signer| if signers.contains(signer) { &signatures.proofs[signer][..] } else { &[] });
-        self.states.write_certificate(&checkpoint, proofs);
+        self.certified_state.write_certificate(&checkpoint, proofs);
         self.set_certified(checkpoint, signers);
     }
 
@@ -393,7 +395,7 @@ impl Checkpoints {
     pub fn adopt_certificate(&mut self, certificate: OpenedCertificate, is_from_disk: bool) {
         self.compare_snapshot(certificate.checkpoint);
         if certificate.checkpoint.id > self.certified.id {
-            self.states.adopt_certificate(certificate.bytes, certificate.state);
+            self.certified_state.adopt_certificate(certificate.bytes, certificate.state);
             self.set_certified(certificate.checkpoint, certificate.signers);
             self.is_unsaved |= is_from_disk;
         }

@@ -52,7 +52,7 @@ impl Replica {
             return Err(Rejection::OutOfRange);
         }
         // A batch has the signatures of consecutive loops.
-        self.recoveries.get(index + 3).inspect(|later| later.checkpoints.prefetch_proof(signer, proof.len()));
+        self.recoveries.get(index + 3).inspect(|later| later.checkpoints.prefetch_proof(signer));
         if self.recoveries[index].checkpoints.needs_digest_for(signer, &checkpoint) {
             let later_loops = self.unsigned_loops.into_iter().filter(|&other| other >= index);
             self.hash_snapshots(later_loops.take(HASHED_SNAPSHOT_COUNT).collect());
