@@ -131,7 +131,7 @@ pub fn run_child(registry: &Registry) -> Result<()> {
     }
     let (host, mut published_count) = (nodes[0].0.host.clone(), 0);
     let scheduling = Scheduling {
-        polling: launch.placement.select_polling(process),
+        polling: launch.placement.select_polling(process, setup.cluster.shards.len()),
         cores: launch.placement.cores.clone(),
         is_real_time: plan.is_real_time,
     };

@@ -232,6 +232,8 @@ impl Plan {
                 _ if !scenario.has_default_shard_size => scenario.shard_size,
                 loop_count if loop_count <= SHARD_SIZE * replica_worker_count => SHARD_SIZE,
                 _ if shares_device_threads && sensor_worker_count >= replica_worker_count => SHARD_SIZE_MAX,
+                // Where a device node shares a replica's core, their stages cannot overlap.
+                _ if takes_turns => SHARD_SIZE_MAX,
                 _ => SHARD_SIZE / 2,
             },
             sensor_delay_ns: timing

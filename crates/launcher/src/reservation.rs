@@ -21,10 +21,12 @@ pub(crate) struct Placement {
 
 impl Placement {
     /// Returns how the workers of `process` wait on these cores. See `journal/few-cores.md`.
-    pub fn select_polling(&self, process: &ProcessPlan) -> Polling {
+    pub fn select_polling(&self, process: &ProcessPlan, shard_count: usize) -> Polling {
+        // A woken actuator node preempts the replica, which may still have to agree on another shard.
+        let may_sleep = !process.is_replica && self.shares_replica_core && shard_count == 1;
         match process.polling {
             // The replica keeps the core from halting. Some kernels give an idle thread that yields as much time as a busy one.
-            Polling::Yield | Polling::Hybrid if self.shares_replica_core && !process.is_replica => Polling::Sleep,
+            Polling::Yield | Polling::Hybrid if may_sleep => Polling::Sleep,
             Polling::Hybrid if self.is_exclusive => Polling::ExclusiveHybrid,
             polling => polling,
         }
@@ -97,14 +99,15 @@ mod tests {
     use Polling::{Busy, ExclusiveHybrid, Hybrid, Sleep, Yield};
 
     #[test]
-    fn a_device_node_sleeps_beside_a_replica_and_only_a_worker_that_shares_its_core_yields() {
+    fn a_device_node_sleeps_beside_a_replica_of_one_shard_and_only_a_worker_that_shares_its_core_yields() {
         // The sensor node, the actuator node and 4 replicas.
-        for (polling, core_count, expected) in [
-            (Hybrid, 2, [Sleep, Sleep, Hybrid, Hybrid, Hybrid, Hybrid]),
-            (Hybrid, 4, [Sleep, Sleep, Hybrid, Hybrid, ExclusiveHybrid, ExclusiveHybrid]),
-            (Hybrid, 5, [Hybrid, Hybrid, ExclusiveHybrid, ExclusiveHybrid, ExclusiveHybrid, ExclusiveHybrid]),
-            (Yield, 1, [Sleep, Sleep, Yield, Yield, Yield, Yield]),
-            (Busy, 6, [Busy; 6]),
+        for (polling, core_count, shard_count, expected) in [
+            (Hybrid, 2, 1, [Sleep, Sleep, Hybrid, Hybrid, Hybrid, Hybrid]),
+            (Hybrid, 4, 1, [Sleep, Sleep, Hybrid, Hybrid, ExclusiveHybrid, ExclusiveHybrid]),
+            (Hybrid, 5, 1, [Hybrid, Hybrid, ExclusiveHybrid, ExclusiveHybrid, ExclusiveHybrid, ExclusiveHybrid]),
+            (Hybrid, 4, 2, [Hybrid, Hybrid, Hybrid, Hybrid, ExclusiveHybrid, ExclusiveHybrid]),
+            (Yield, 1, 1, [Sleep, Sleep, Yield, Yield, Yield, Yield]),
+            (Busy, 6, 1, [Busy; 6]),
         ] {
             let processes: [_; 6] = std::array::from_fn(|index| ProcessPlan {
                 name: String::new(),
@@ -115,7 +118,8 @@ mod tests {
                 polling,
             });
             let placements = place_workers(&processes, &Vec::from_iter(0..core_count));
-            let pollings: [_; 6] = std::array::from_fn(|index| placements[index].select_polling(&processes[index]));
+            let pollings: [_; 6] =
+                std::array::from_fn(|index| placements[index].select_polling(&processes[index], shard_count));
             assert_eq!(pollings, expected, "{polling} on {core_count} cores");
         }
     }

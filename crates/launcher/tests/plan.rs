@@ -62,9 +62,10 @@ fn every_replica_worker_has_the_same_shard_count() {
 }
 
 #[test]
-fn a_worker_has_one_shard_unless_that_exceeds_200_loops_and_the_device_nodes_have_fewer_threads() {
+fn a_worker_has_one_shard_unless_that_exceeds_200_loops_and_the_device_nodes_have_fewer_cores_of_their_own() {
     for (text, core_count, expected) in [
         ("loop_count = 200", 4, 200),
+        ("loop_count = 280", 4, 512),
         ("loop_count = 1000", 32, 200),
         ("loop_count = 2000", 32, 512),
         ("loop_count = 2000\nsensor_worker_count = 3", 32, 100),

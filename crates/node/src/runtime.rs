@@ -313,8 +313,10 @@ fn run_workers(
     hosts[0].has_own_core = polling == Polling::Busy && hosts.len() == 1;
     let sleeping_hosts = hosts.to_vec();
     let mut sleep = create_sleep(&sleeping_hosts);
-    // The polls of a checkpoint take over 100 us each, and the actuator node on the same core may hold votes meanwhile.
-    let turn_poll_count = if polling.is_yielding() && hosts.len() == 1 { 1 } else { TURN_POLL_COUNT };
+    // The polls of a checkpoint take over 100 us each, and the actuator node on the same core may hold votes meanwhile. With several
+    // lanes, that node would delay the agreement of the later ones.
+    let has_one_lane = hosts.len() == 1 && hosts[0].get_node().get_shards().count() == 1;
+    let turn_poll_count = if polling.is_yielding() && has_one_lane { 1 } else { TURN_POLL_COUNT };
     let mut initialization_at = Time::MIN;
     // A step process runs in its worker's place.
     let never_waits = hosts[0].has_own_core && !hosts[0].get_node().cluster.program.is_isolated();
