@@ -20,8 +20,25 @@ const EVENT_COUNT_MAX: usize = 256;
 /// The interval of a thread's heartbeat, and of the polls of a standby worker that has taken over, is the delay bound divided by this.
 const POLL_INTERVAL_DIVISOR: Time = 10;
 
-/// The monotonic time at which a thread was last running.
-type Heartbeat = Arc<CachePadded<AtomicI64>>;
+/// What a thread shows to the standby workers of its nodes. Times are monotonic.
+#[derive(Default)]
+struct Progress {
+    /// When it was last running.
+    heartbeat: AtomicI64,
+    /// The earliest timer of its sensor nodes, which is a tick in the past while it is sampling.
+    sampling_at: AtomicI64,
+}
+
+impl Progress {
+    /// Returns the time from which the standby worker of a node is polled. Late frames cost a recovery ballot, so a sensor node's
+    /// also takes over from a thread that is merely slow.
+    #[inline]
+    fn get_takeover_time(&self, is_sensor: bool, timing: Timing) -> Time {
+        let stalled_at = self.heartbeat.load(Relaxed) + timing.delay_bound_ns;
+        let late_at = self.sampling_at.load(Relaxed).saturating_add(timing.sensor_delay_ns.max(timing.delay_bound_ns));
+        if is_sensor { stalled_at.min(late_at) } else { stalled_at }
+    }
+}
 
 /// Identifies the socket of an event.
 struct SocketKey {
@@ -45,10 +62,10 @@ impl SocketKey {
 struct Member {
     worker: Box<dyn Worker>,
     host: SystemHost,
-    /// An actuator node applies its input at once. A sensor node needs its input only at the next tick.
-    has_urgent_input: bool,
+    /// A sensor node needs its input only at the next tick. An actuator node applies it at once.
+    is_sensor: bool,
     /// Of the thread that has the node's usual worker; `None` if this is that worker.
-    usual_heartbeat: Option<Heartbeat>,
+    usual_progress: Option<Arc<CachePadded<Progress>>>,
 }
 
 pub(crate) struct SharedThread {
@@ -60,7 +77,9 @@ pub(crate) struct SharedThread {
     idle_times: Vec<Time>,
     /// Has the sockets of the usual workers, and is edge-triggered.
     epoll: OwnedFd,
-    heartbeat: Heartbeat,
+    progress: Arc<CachePadded<Progress>>,
+    /// The usual workers of sensor nodes, which are the first members.
+    sensor_count: usize,
 }
 
 /// A node with its workers, of which the first is the usual one of its only lane.
@@ -76,19 +95,25 @@ fn select_thread(node_index: usize, worker_index: usize, thread_count: usize) ->
     (node_index + distance) % thread_count
 }
 
-/// Divides `nodes` among `thread_count` threads. Each node must have one lane, and earlier ones have priority.
+/// Divides `nodes` among `thread_count` threads. Each node must have one lane. Sensor nodes have priority, then usual workers, then
+/// earlier nodes.
 pub(crate) fn share_threads(nodes: Vec<NodeWorkers>, thread_count: usize) -> io::Result<Vec<SharedThread>> {
     let timing = nodes[0].0.get_node().cluster.settings.timing;
     let mut threads = (0..thread_count).map(|_| SharedThread::new(timing)).collect::<io::Result<Vec<_>>>()?;
+    let mut members = Vec::new();
     for (node_index, (host, workers)) in nodes.into_iter().enumerate() {
         host.get_network().enable_direct_polling();
-        let heartbeat = threads[select_thread(node_index, 0, thread_count)].heartbeat.clone();
+        let node = host.get_node();
+        let is_sensor = node.get_shards().all(|shard| shard.find_role(node.get_id()) == Some(Role::Sensor));
+        let progress = &threads[select_thread(node_index, 0, thread_count)].progress;
         for (index, worker) in workers.into_iter().enumerate() {
-            let usual_heartbeat = (index > 0).then(|| heartbeat.clone());
-            let thread = &mut threads[select_thread(node_index, index, thread_count)];
-            thread.add_member(worker, host.clone_for_worker(index), usual_heartbeat)?;
+            let (host, usual_progress) = (host.clone_for_worker(index), (index > 0).then(|| progress.clone()));
+            let member = Member { worker, host, is_sensor, usual_progress };
+            members.push((select_thread(node_index, index, thread_count), member));
         }
     }
+    members.sort_by_key(|(_, member)| (!member.is_sensor, member.usual_progress.is_some()));
+    members.into_iter().try_for_each(|(thread_index, member)| threads[thread_index].add_member(member))?;
     Ok(threads)
 }
 
@@ -108,26 +133,21 @@ impl SharedThread {
             urgent_times: Vec::new(),
             idle_times: Vec::new(),
             epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?,
-            heartbeat: Heartbeat::default(),
+            progress: Arc::default(),
+            sensor_count: 0,
         })
     }
 
-    fn add_member(
-        &mut self,
-        worker: Box<dyn Worker>,
-        mut host: SystemHost,
-        usual_heartbeat: Option<Heartbeat>,
-    ) -> io::Result<()> {
-        if usual_heartbeat.is_none() {
-            host.signaled_links = Some([0; _]);
-            for (link_index, network, socket) in host.get_network().list_sockets(0) {
+    fn add_member(&mut self, mut member: Member) -> io::Result<()> {
+        if member.usual_progress.is_none() {
+            member.host.signaled_links = Some([0; _]);
+            self.sensor_count += usize::from(member.is_sensor);
+            for (link_index, network, socket) in member.host.get_network().list_sockets(0) {
                 let key = SocketKey { member_index: self.members.len(), link_index, network };
                 epoll::add(&self.epoll, socket, key.encode(), epoll::EventFlags::IN | epoll::EventFlags::ET)?;
             }
         }
-        let node = host.get_node();
-        let has_urgent_input = node.get_shards().any(|shard| shard.find_role(node.get_id()) != Some(Role::Sensor));
-        self.members.push(Member { worker, host, has_urgent_input, usual_heartbeat });
+        self.members.push(member);
         self.urgent_times.push(0);
         self.idle_times.push(Time::MAX);
         Ok(())
@@ -146,14 +166,18 @@ impl SharedThread {
     /// Returns false if no worker has anything to do.
     fn poll_next_worker(&mut self, now: Time) -> bool {
         // Each store takes a cache line from the threads that watch it.
-        if now - self.heartbeat.load(Relaxed) >= self.timing.delay_bound_ns / POLL_INTERVAL_DIVISOR {
-            self.heartbeat.store(now, Relaxed);
+        if now - self.progress.heartbeat.load(Relaxed) >= self.timing.delay_bound_ns / POLL_INTERVAL_DIVISOR {
+            self.progress.heartbeat.store(now, Relaxed);
+        }
+        let sampling_at = self.urgent_times[..self.sensor_count].iter().copied().fold(Time::MAX, Time::min);
+        if sampling_at != self.progress.sampling_at.load(Relaxed) {
+            self.progress.sampling_at.store(sampling_at, Relaxed);
         }
         self.read_events(now);
         let starved_at = now - self.timing.period_ns;
         while let Some(index) = select_due_index(&self.urgent_times, now, starved_at) {
-            let heartbeat = self.members[index].usual_heartbeat.as_ref();
-            match heartbeat.map(|heartbeat| heartbeat.load(Relaxed) + self.timing.delay_bound_ns) {
+            let Member { usual_progress, is_sensor, .. } = &self.members[index];
+            match usual_progress.as_ref().map(|progress| progress.get_takeover_time(*is_sensor, self.timing)) {
                 Some(takeover_at) if now < takeover_at => self.urgent_times[index] = takeover_at,
                 _ => {
                     self.poll_worker(index, true, now);
@@ -173,7 +197,7 @@ impl SharedThread {
             let member = &mut self.members[index];
             let links = member.host.signaled_links.as_mut().expect("only the sockets of usual workers are registered");
             // The worker has already left input in a signaled socket for later, so more of it is not urgent either.
-            let is_urgent = member.has_urgent_input && links[network] >> link_index & 1 == 0;
+            let is_urgent = !member.is_sensor && links[network] >> link_index & 1 == 0;
             links[network] |= 1 << link_index;
             let due_at = if is_urgent { &mut self.urgent_times[index] } else { &mut self.idle_times[index] };
             *due_at = now.min(*due_at);
@@ -181,7 +205,7 @@ impl SharedThread {
     }
 
     fn poll_worker(&mut self, index: usize, is_urgent: bool, now: Time) {
-        let Member { worker, host, usual_heartbeat, .. } = &mut self.members[index];
+        let Member { worker, host, usual_progress, .. } = &mut self.members[index];
         let (urgent_at, idle_at) = (&mut self.urgent_times[index], &mut self.idle_times[index]);
         (host.defers_idle_work, host.has_deferred_work) = (is_urgent, false);
         let Poll::Idle { wake_at, .. } = worker.poll(host) else {
@@ -189,7 +213,7 @@ impl SharedThread {
             *urgent_at = now;
             return;
         };
-        let is_standby = usual_heartbeat.is_some();
+        let is_standby = usual_progress.is_some();
         // No event announces the input of a standby worker.
         let poll_at = if is_standby { now + self.timing.delay_bound_ns / POLL_INTERVAL_DIVISOR } else { Time::MAX };
         *urgent_at = wake_at.min(poll_at).max(now);

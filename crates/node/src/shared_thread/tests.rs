@@ -80,7 +80,9 @@ impl Fixture {
             share_threads(SENSORS.into_iter().chain(ACTUATORS).map(create_node).collect(), thread_count).unwrap();
         let replica_sockets = [0, 1].map(|index| UdpSocket::bind(addresses[index]).unwrap());
         let mut fixture = Self { threads, addresses, replica_sockets, events };
-        fixture.threads.iter().for_each(|thread| thread.heartbeat.store(START, Relaxed));
+        for Progress { heartbeat, sampling_at } in fixture.threads.iter().map(|thread| &**thread.progress) {
+            [heartbeat, sampling_at].iter().for_each(|time| time.store(START, Relaxed));
+        }
         (0..thread_count).for_each(|index| _ = fixture.poll_until_idle(index, START));
         fixture
     }
@@ -145,6 +147,21 @@ fn a_standby_worker_is_polled_only_while_the_usual_thread_has_stalled() {
     assert_eq!(list_reads(fixture.poll_until_idle(1, polled_at)), [(ACTUATORS[0], URGENT_PEER)]);
     assert_eq!(list_reads(fixture.poll_until_idle(0, polled_at)), []);
     assert_eq!(fixture.poll_until_idle(1, polled_at + TIMING.delay_bound_ns - 1), []);
+}
+
+#[test]
+fn a_standby_worker_samples_for_a_thread_that_is_running_but_late() {
+    let mut fixture = Fixture::new(7440, 2);
+    let late_at = TICK + TIMING.delay_bound_ns;
+    fixture.threads[0].progress.heartbeat.store(late_at, Relaxed);
+    let mut list_standby_polls = |now| {
+        // A test worker's timer stays due, so the thread never becomes idle.
+        fixture.threads[1].urgent_times[0] = Time::MAX;
+        fixture.threads[1].poll_next_worker(now);
+        Vec::from_iter(fixture.events.try_iter().filter(|&(_, worker_index, _)| worker_index == 1))
+    };
+    assert_eq!(list_standby_polls(late_at - 1), []);
+    assert_eq!(list_standby_polls(late_at), [(SENSORS[0], 1, None)]);
 }
 
 #[test]
