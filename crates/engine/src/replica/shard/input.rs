@@ -72,7 +72,7 @@ impl ReplicaShard {
                     }
                     (Kind::Frames, Role::Sensor) => {
                         if lane.shard.devices.len() > 1 {
-                            self.frame_arrivals.note_frames(link_index, self.timing.get_period(clock.now));
+                            self.frame_arrivals.note_frames(link_index, self.timing, clock.now);
                         }
                         self.store_frames((lane, link), payload, is_shifted, clock, effects)
                     }
