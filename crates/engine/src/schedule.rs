@@ -106,6 +106,11 @@ pub trait Service: Send + 'static {
     /// How long a worker may go without renewing its lease before others take over its lanes.
     fn get_lease_duration(timing: Timing) -> Time;
 
+    /// Returns how long before the lease expires this worker takes over the lane, which is another worker's.
+    fn get_takeover_lead(&self, _: &WorkerContext<Self::State>, _lane_index: usize, _now: Time) -> Time {
+        0
+    }
+
     /// True while another worker keeps this one from serving the lane.
     fn is_lane_in_use(&self, pool: &WorkerPool<Self::State>, lane_index: usize, now: Time) -> bool {
         pool.lanes[lane_index].is_in_use(now)
@@ -255,8 +260,12 @@ impl<S: Service> ScheduledWorker<S> {
             let lane_index =
                 usual_lanes.get(position).copied().unwrap_or_else(|| other_lanes[position - usual_lanes.len()]);
             let (lane, lease_expires_at) = (&pool.lanes[lane_index], pool.get_lease_expiry(lane_index));
-            if position >= usual_lanes.len() && now < lease_expires_at {
-                wake_at = wake_at.min(lease_expires_at);
+            let takeover_at = match position < usual_lanes.len() {
+                true => Time::MIN,
+                false => lease_expires_at - service.get_takeover_lead(context, lane_index, now),
+            };
+            if now < takeover_at {
+                wake_at = wake_at.min(takeover_at);
             } else if service.is_lane_in_use(pool, lane_index, now) {
                 (wake_at, *has_skipped_lane) = (wake_at.min(now + LOCK_RETRY_DELAY), true);
             } else if service.serve_lane(context, lane_index, now, host) {

@@ -274,6 +274,18 @@ impl Service for ReplicaService {
         timing.delay_bound_ns * 5 / 4 + timing.sensor_delay_ns
     }
 
+    /// A shard with several devices costs mostly system calls, so it is hardly slower on a cold cache. A worker that has finished
+    /// its own lanes therefore serves an undecided one as soon as the usual worker has spent Δ/4 on anything else.
+    fn get_takeover_lead(&self, context: &WorkerContext<()>, lane_index: usize, now: Time) -> Time {
+        let (lane, timing) = (&context.pool.lanes[lane_index], context.pool.node.cluster.settings.timing);
+        let is_eligible = lane.shard.devices.len() > 1 && context.pool.lanes.len() > context.pool.node.worker_count;
+        if !is_eligible || !self.is_finished(context, now) {
+            return 0;
+        }
+        let has_work = now >= self.backlogs.lanes[lane_index].busy_from.load(Relaxed) || lane.is_due(now);
+        if has_work { Self::get_lease_duration(timing) - timing.delay_bound_ns / 4 } else { 0 }
+    }
+
     fn is_lane_in_use(&self, pool: &WorkerPool<()>, lane_index: usize, now: Time) -> bool {
         pool.lanes[lane_index].is_in_use(now) || self.shards[lane_index].find_free_copy(now).is_none()
     }

@@ -98,9 +98,22 @@ fn one_signature_covers_many_devices_and_each_gets_only_its_own_votes() {
 
 #[test]
 fn devices_whose_frames_arrive_one_by_one_share_their_rounds() {
-    let keys = "loop_count = 8; device_count = 8; shard_count = 1; sensor_delay_us = 400; duration_ms = 40";
-    let format_delay = |index| format!("kind = 'link', from = ['sensor{index}'], delay_us = {}", 40 * index);
-    let run = Run::simulate_with_probe(keys, &Vec::from_iter((1..8).map(format_delay))).expect_no_miss();
+    expect_shared_rounds(400, 40);
+}
+
+#[test]
+fn devices_share_their_rounds_without_a_sensor_delay() {
+    expect_shared_rounds(0, 15);
+}
+
+/// The frames of each further device arrive `gap_us` later.
+#[track_caller]
+fn expect_shared_rounds(sensor_delay_us: i64, gap_us: i64) {
+    let keys = format!(
+        "loop_count = 8; device_count = 8; shard_count = 1; sensor_delay_us = {sensor_delay_us}; duration_ms = 40"
+    );
+    let format_delay = |index| format!("kind = 'link', from = ['sensor{index}'], delay_us = {}", gap_us * index);
+    let run = Run::simulate_with_probe(&keys, &Vec::from_iter((1..8).map(format_delay))).expect_no_miss();
     let votes = run.get_datagrams(get_replica_node(0)).filter(|datagram| datagram.2 == Kind::Outputs);
     let mut signatures = BTreeMap::<_, BTreeSet<_>>::new();
     for batch in votes.map(|(.., payload)| SignedBatch::parse(payload).unwrap()) {
@@ -257,4 +270,12 @@ fn all_nodes_restart_on_a_shifted_timeline_and_every_device_resumes() {
     );
     let run = Run::simulate(&format!("{KEYS}; duration_ms = 1400"), &faults);
     assert!(run.report.missed_periods.iter().all(|missed| missed.period < 420 + RECOVERY_PERIODS_MAX), "{run}");
+}
+
+/// The stalls are shorter than a lease, and the other worker has time for the shards that they delay.
+#[test]
+fn a_finished_worker_serves_the_undecided_shards_of_a_slower_one() {
+    let keys = "loop_count = 48; device_count = 48; shard_count = 6; sensor_delay_us = 400; host_slowdown = 2.0; duration_ms = 400";
+    let liar = format_fault("equivocate", "replica3", "withholds_commits = true");
+    Run::simulate(keys, &[liar, format_fault("stall", "replica0", "share = 0.1, longest_us = 600")]).expect_no_miss();
 }
