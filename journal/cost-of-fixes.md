@@ -64,3 +64,18 @@ The medians of `latency/200` and `steps/process-200` are 5% higher, and that of 
 | | Missed, ppm | 775, 120, 1,745 | 490, 3, 0 |
 
 Only the work of `latency/200` is outside the former range, by 5% at the median. It was not traced to one change. The run of cd37a280 with 1,613 ppm also reported 968 violations, as many as it had misses.
+
+### Where those 5% came from
+
+Alternating profiles of real processes differed by more than that. So Callgrind counted the instructions of a simulation with 200 loops, 3 workers per replica and the liar, as the difference between runs of 300 and 100 ms.
+These are per loop and period, for all four replicas with both of their copies:
+
+| Code | cd37a280 | df59ef49 |
+|---|---|---|
+| Encoding the votes, which now read the trips from each state | 1,100 | 1,740 |
+| `take_steps`, which now puts starved loops first | 2,280 | 2,960 |
+| Iterators that the scheduler's polls call | 70 | 660 |
+| One more iterator, whose caller was not identified | 10 | 950 |
+
+That is about 700 instructions per replica and loop. At 2 to 3 per nanosecond it would be 45 to 70 us, which matches the 60. The copies took no more instructions, so the larger state is not the cause.
+The simulator's own work is in these counts too, and may include the last row. No row is worth over 2% of the work, and the first two are the fixes themselves, so nothing was changed.

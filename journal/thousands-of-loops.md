@@ -54,3 +54,31 @@ period with recovery ballots does not fit. An overload then still lasts up to 24
 
 Leaving the unchanged command bytes out of a step's copies was considered again and not built. It would save half of one of the two copies, an estimated 3 to 4% of the work. To save more, the step's interface and the
 recorded hash must treat them as a separate part. With 200 loops on one worker, the mean work is 495 to 507 us, so the target of 1.3 times the floor remains missed.
+
+## Who is last, after the rules for an overload
+
+The target is still missed. On 32 otherwise idle Zen 3 threads, six runs of 3 s with the default plan missed 18,295, 5,493, 10,010, and with later rules 1,412, 16,252 and 5,307 per million, with 4 to 44 in a row.
+
+| Threads | Work per period, us | Busy |
+|---|---|---|
+| 5 of each correct replica | 5,700 to 6,400 | 57 to 64% |
+| 5 of the liar | 7,400 to 7,900 | 74 to 79% |
+| 4 of the checker | 6,400 to 7,100 | 80 to 89% |
+
+`--phases` with 1,000 loops on 16 cores of a Xeon shows that **the correct replicas are last.** Until 90% of the setpoints are applied, they compute for 73 to 76% of the time, and the device threads for 21%.
+Half of the loops are decided after 513 us, executed after 710 and applied after 923. Of 22 missed periods, 19 were due to one correct replica, which had more work or was preempted. Neither the liar nor the checker is waited for.
+The checker matters only through the cores that it takes.
+
+A loop costs a replica 3 us while all 32 hardware threads run, and 2.3 to 2.5 while 7 do. The slowest 1% of the setpoints end 160 to 400 us before the deadline, which is less than a recovery ballot.
+Other divisions of the cores, in three runs each on the Zen 3 threads:
+
+| Workers per replica, device threads | Misses per million | p99, us | Note |
+|---|---|---|---|
+| 5, 8 (the default) | See above | 1,606 to 1,842 | |
+| The same, with shards of 200 | 28,224, 4,602, 39,721 | 1,709 to 1,867 | |
+| 5, 5 | 3,210, 20,113, 5,027 | 1,654 to 1,747 | Three idle threads freed no time for the others |
+| 6, 6 | Not measurable | 1,525 to 1,657 | The checker lost records on its 2 cores |
+| The same, with the checker also in the idle time of `hybrid` device threads | Not measurable | 1,621 to 1,755 | It got only 1.5 cores. Pinning its threads and sleeping device threads did not help on the Xeon |
+| 7, and 7 that yield on the replicas' cores | 44,563, 35,432, 34,273 | 1,834 to 1,871 | |
+
+A sixth worker needs a checker that takes under 2 us per loop instead of 3.4, and would gain only about 150 us. Both profiles are flat. By estimate, the target needs a quarter less work per loop, or a processor that is as much faster.
