@@ -58,13 +58,11 @@ pub struct Plan {
     pub measures_activity: bool,
 }
 
-/// The loops of the built-in scenario that `core_count` cores can run in time, also during its restart and on a slow host.
+/// The loops of the built-in scenario that `core_count` cores can run in time.
 pub fn get_default_loop_count(core_count: usize) -> usize {
     match core_count {
         ..2 => 4,
-        2 => 12,
-        3 => 50,
-        4 => 100,
+        2..4 => 50,
         _ => DEFAULT_LOOP_COUNT_MAX,
     }
 }

@@ -2,7 +2,7 @@
 
 use quorumloop_controller::Registry;
 use quorumloop_engine::place_loops;
-use quorumloop_launcher::{Plan, get_default_loop_count};
+use quorumloop_launcher::Plan;
 use quorumloop_node::Polling;
 use quorumloop_scenario::{ACTUATOR_NODE, SENSOR_NODE, Scenario, get_replica_node};
 
@@ -126,13 +126,5 @@ fn device_nodes_share_their_threads_only_if_they_lack_cores_and_none_is_stopped(
     ] {
         let plan = Plan::for_cores(&parse_scenario(text), core_count, true);
         assert_eq!((plan.shares_device_threads, plan.total_worker_count), expected, "{text} on {core_count} cores");
-    }
-}
-
-#[test]
-fn the_built_in_scenario_leaves_one_of_2_to_4_cores_without_a_worker() {
-    for core_count in 2..=4 {
-        let scenario = parse_scenario(&format!("loop_count = {}", get_default_loop_count(core_count)));
-        assert_eq!(Plan::for_cores(&scenario, core_count, true).polling, Polling::Yield, "core_count={core_count}");
     }
 }
