@@ -75,6 +75,16 @@ pub(crate) struct SharedThread {
     /// By member: the monotonic time from which it has urgent work, and from which it has other work.
     urgent_times: Vec<Time>,
     idle_times: Vec<Time>,
+    /// By member: the duration of its urgent polls in the current period. A standby worker's are not counted.
+    service_times: Vec<Time>,
+    /// The monotonic time at which that period ends.
+    next_tick: Time,
+    /// The wall clock minus the monotonic one.
+    clock_offset: Time,
+    /// The member and the start of the last poll, if that was urgent and is not yet in `service_times`.
+    last_poll: Option<(usize, Time)>,
+    /// The members that are usual workers.
+    usual_count: usize,
     /// Has the sockets of the usual workers, and is edge-triggered.
     epoll: OwnedFd,
     progress: Arc<CachePadded<Progress>>,
@@ -132,6 +142,11 @@ impl SharedThread {
             members: Vec::new(),
             urgent_times: Vec::new(),
             idle_times: Vec::new(),
+            service_times: Vec::new(),
+            next_tick: 0,
+            clock_offset: 0,
+            last_poll: None,
+            usual_count: 0,
             epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?,
             progress: Arc::default(),
             sensor_count: 0,
@@ -141,6 +156,7 @@ impl SharedThread {
     fn add_member(&mut self, mut member: Member) -> io::Result<()> {
         if member.usual_progress.is_none() {
             member.host.signaled_links = Some([0; _]);
+            self.usual_count += 1;
             self.sensor_count += usize::from(member.is_sensor);
             for (link_index, network, socket) in member.host.get_network().list_sockets(0) {
                 let key = SocketKey { member_index: self.members.len(), link_index, network };
@@ -150,15 +166,17 @@ impl SharedThread {
         self.members.push(member);
         self.urgent_times.push(0);
         self.idle_times.push(Time::MAX);
+        self.service_times.push(0);
         Ok(())
     }
 
     pub fn run_workers(mut self, is_stopping: &AtomicBool) {
         let mut warm_up = WarmUp::new();
         while !is_stopping.load(Relaxed) {
-            let now = self.members[0].host.read_clock().monotonic;
-            if !self.poll_next_worker(now) {
-                warm_up.prepare_period(&self.members[0].host, now);
+            let clock = self.members[0].host.read_clock();
+            self.clock_offset = clock.get_offset();
+            if !self.poll_next_worker(clock.monotonic) {
+                warm_up.prepare_period(&self.members[0].host, clock.monotonic);
             }
         }
     }
@@ -174,12 +192,20 @@ impl SharedThread {
             self.progress.sampling_at.store(sampling_at, Relaxed);
         }
         self.read_events(now);
+        self.update_service_times(now);
         let starved_at = now - self.timing.period_ns;
+        // Past its share of the period, a worker gets only idle time, so that its priority cannot starve the others.
+        let share = self.timing.period_ns / self.usual_count.max(1) as Time;
         while let Some(index) = select_due_index(&self.urgent_times, now, starved_at) {
             let Member { usual_progress, is_sensor, .. } = &self.members[index];
             match usual_progress.as_ref().map(|progress| progress.get_takeover_time(*is_sensor, self.timing)) {
                 Some(takeover_at) if now < takeover_at => self.urgent_times[index] = takeover_at,
+                _ if self.service_times[index] > share => {
+                    self.idle_times[index] = self.idle_times[index].min(now);
+                    self.urgent_times[index] = self.next_tick;
+                }
                 _ => {
+                    self.last_poll = usual_progress.is_none().then_some((index, now));
                     self.poll_worker(index, true, now);
                     return true;
                 }
@@ -187,6 +213,17 @@ impl SharedThread {
         }
         // The oldest goes first, so that a flood of one node leaves idle time to the others.
         select_due_index(&self.idle_times, now, now).map(|index| self.poll_worker(index, false, now)).is_some()
+    }
+
+    fn update_service_times(&mut self, now: Time) {
+        if let Some((index, started_at)) = self.last_poll.take() {
+            self.service_times[index] += now - started_at;
+        }
+        if now >= self.next_tick {
+            self.next_tick =
+                self.timing.get_tick(self.timing.get_period(now + self.clock_offset) + 1) - self.clock_offset;
+            self.service_times.fill(0);
+        }
     }
 
     fn read_events(&mut self, now: Time) {
@@ -210,7 +247,7 @@ impl SharedThread {
         (host.defers_idle_work, host.has_deferred_work) = (is_urgent, false);
         let Poll::Idle { wake_at, .. } = worker.poll(host) else {
             // An urgent poll finds out whether urgent work is left.
-            *urgent_at = now;
+            (*urgent_at, *idle_at) = (now, Time::MAX);
             return;
         };
         let is_standby = usual_progress.is_some();

@@ -136,6 +136,19 @@ fn a_flood_of_one_node_leaves_urgent_and_idle_time_to_the_others() {
 }
 
 #[test]
+fn a_node_that_always_has_urgent_work_delays_a_later_one_by_its_share_at_most() {
+    let mut fixture = Fixture::new(7450, 1);
+    let (share, poll_duration) = (TIMING.period_ns / 4, 50_000);
+    fixture.send_datagram(URGENT_PEER, ACTUATORS[1]);
+    for now in (START..=START + share + 3 * poll_duration).step_by(poll_duration as usize) {
+        fixture.send_datagram(URGENT_PEER, ACTUATORS[0]);
+        assert!(fixture.threads[0].poll_next_worker(now));
+    }
+    let reads = list_reads(fixture.events.try_iter().collect());
+    assert_eq!(reads[reads.len() - 2..], [(ACTUATORS[1], URGENT_PEER), (ACTUATORS[0], URGENT_PEER)]);
+}
+
+#[test]
 fn a_standby_worker_is_polled_only_while_the_usual_thread_has_stalled() {
     let mut fixture = Fixture::new(7430, 2);
     let takeover_at = START + TIMING.delay_bound_ns;
