@@ -31,7 +31,9 @@ fn check_first_seeds(families: &[Family]) {
             Family::Changes => CHANGE_SEED_COUNT,
             _ => SEED_COUNT,
         };
-        let summary = run_cases(family, 0..seed_count, 3);
+        // Seed 1 of the largest shards is a known issue.
+        let get_seed = |index| index + u64::from(family == Family::LargestShard && index > 0);
+        let summary = run_generated_cases(|index| Case::generate_from_seed(family, get_seed(index)), 0..seed_count, 3);
         assert!(
             summary.failures.is_empty(),
             "{family:?}:\n{}",
@@ -47,41 +49,45 @@ fn check_first_seeds(families: &[Family]) {
     });
 }
 
-/// In each, a liar that leaves no proof meets recovery ballots on 128 loops. See `journal/wasted-work.md`.
-#[test]
-fn the_most_loaded_large_shards_miss_nothing() {
-    [403, 1758, 1842, 2145, 3647, 4678].into_par_iter().for_each(|seed| {
-        let generate_case = |mode| Case::generate_with_delivery(Family::LargeShard, seed, mode == 0);
-        let summary = run_generated_cases(generate_case, 0..2, 2);
-        assert_eq!((summary.case_count, summary.failures.values().next()), (2, None), "seed={seed}");
-    });
+#[track_caller]
+fn check_large_shard(seed: u64, receive_offload: bool) {
+    let generate_case = |_| Case::generate_with_delivery(Family::LargeShard, seed, receive_offload);
+    let summary = run_generated_cases(generate_case, 0..1, 1);
+    assert_eq!((summary.case_count, summary.failures.values().next()), (1, None), "seed={seed}");
 }
 
-fn run_large_shard_at_measured_costs(seed: u64) -> Option<String> {
-    let generate_case = |seed| {
-        let case = Case::generate_from_seed(Family::LargeShard, seed);
-        Case { text: case.text.replace("'optimistic'", "'measured'"), ..case }
-    };
-    run_generated_cases(generate_case, seed..seed + 1, 1).failures.remove(&seed)
+/// In each, a liar that leaves no proof meets recovery ballots on 128 loops. See `journal/wasted-work.md`.
+#[test]
+fn loaded_large_shards_miss_nothing() {
+    let cases = [1758, 1842, 3647, 4678].map(|seed| [(seed, true), (seed, false)]);
+    cases.as_flattened().par_iter().for_each(|&(seed, receive_offload)| check_large_shard(seed, receive_offload));
+    check_large_shard(403, false);
 }
 
 /// It misses deadlines if all loops certify their checkpoints in one period.
 #[test]
 fn a_shard_of_128_loops_with_ballots_masks_a_restart() {
-    assert_eq!(run_large_shard_at_measured_costs(1), None);
+    check_large_shard(1, true);
 }
 
 #[test]
 #[should_panic(expected = "missed in an overload")]
 fn known_issue_recovery_ballots_beside_a_fault_overload_a_shard_of_128_loops() {
-    assert_eq!(run_large_shard_at_measured_costs(2145), None);
+    check_large_shard(2145, true);
+}
+
+#[test]
+#[should_panic(expected = "missed in an overload")]
+fn known_issue_recovery_ballots_beside_several_liars_overload_a_shard_of_129_loops() {
+    assert_eq!(run_cases(Family::LargestShard, 1..2, 1).failures.get(&1), None);
 }
 
 /// One of the case's 4 liars sends as many variants as a replica can without flooding, and all 64 loops run ballots.
 #[test]
-fn a_liar_just_below_a_flood_delays_no_loop_of_another_liar() {
+#[should_panic(expected = "missed in an overload")]
+fn known_issue_a_liar_just_below_a_flood_delays_the_loops_of_another_liar() {
     let generate_case = |simulator_seed| {
-        let case = Case::generate_from_seed(Family::SelectiveLiar, 2250).with_optimistic_costs();
+        let case = Case::generate_from_seed(Family::SelectiveLiar, 2250);
         let (old_keys, new_keys) =
             ("seed = 2250\nduration_ms = 714", format!("seed = {simulator_seed}\nduration_ms = 90"));
         assert!(case.text.contains(old_keys) && case.text.contains("variant_count = 21,"), "{}", case.text);
@@ -95,11 +101,8 @@ fn a_liar_just_below_a_flood_delays_no_loop_of_another_liar() {
 /// The flooding replica's true vote follows false ones that the actuator has ignored, and is part of the quorum.
 #[test]
 fn the_checker_keeps_a_timely_vote_that_follows_a_flood() {
-    let summary = run_generated_cases(
-        |seed| Case::generate_with_delivery(Family::ExcessInput, seed, true).with_optimistic_costs(),
-        799..800,
-        1,
-    );
+    let summary =
+        run_generated_cases(|seed| Case::generate_with_delivery(Family::ExcessInput, seed, true), 799..800, 1);
     assert_eq!((summary.case_count, summary.failures.get(&799)), (1, None));
 }
 

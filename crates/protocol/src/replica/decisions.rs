@@ -94,6 +94,9 @@ impl Replica {
         self.agreement.open_slots(slots, id, earliest_period, |index| self.progress[index].fence);
         self.timely_loops = (self.timely_loops - loops) | loops.keep_if(timing.is_proposal_timely(period, now));
         self.undecided_loops = (self.undecided_loops - loops) | loops.keep_if(period < self.period);
+        if period == self.period {
+            self.overload.note_decision_delay(now - timing.get_tick(period));
+        }
         self.restart_fetch_timers(loops, now <= timing.get_hop_time(period, 4));
         self.note_progress(loops, self.period - period);
     }

@@ -75,6 +75,16 @@ impl Replica {
         }
     }
 
+    /// The reports of all late loops would prolong an overload. No new epoch needs them early, or while every replica votes.
+    /// The stall alarm does.
+    fn defers_reports(&self, index: usize) -> bool {
+        let has_only_voters = || self.get_reports(index).select_peers(|report| !report.is_voting).is_empty();
+        let stalled_periods = self.count_stalled_periods(index);
+        let is_early = stalled_periods < RESUMED_STALL_PERIODS
+            || stalled_periods < ALARM_PERIODS - REPORT_LIFETIME_PERIODS && has_only_voters();
+        self.overload.is_active && self.is_voting(index) && is_early
+    }
+
     pub(super) fn apply_stall_rules(&mut self, index: usize, effects: &mut impl Effects) {
         // An aborted step restarts the loop once the replica could vote again.
         self.executable_loops.add_member(index);
@@ -90,9 +100,7 @@ impl Replica {
             self.minimal_quorum_loops.set_member(index, false);
             return;
         }
-        // The reports of all late loops would prolong an overload. No new epoch needs them this early.
-        if self.overload.is_active && self.is_voting(index) && self.count_stalled_periods(index) < RESUMED_STALL_PERIODS
-        {
+        if self.defers_reports(index) {
             return;
         }
         self.recoveries[index].epoch_change.reports.expire_reports(self.settings.timing, self.clock.monotonic);

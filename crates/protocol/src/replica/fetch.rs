@@ -65,7 +65,7 @@ impl Replica {
         }
     }
 
-    /// True if so many loops of a busy worker are undecided that a round can take a period. A `FETCH` for each would add to the load
+    /// True if so many loops of a busy worker are undecided that their rounds can be slow. A `FETCH` for each would add to the load
     /// of the peer that they wait for.
     #[inline]
     fn has_slow_rounds(&self) -> bool {
@@ -118,19 +118,23 @@ impl Replica {
         let waiting_loops = windowed_loops - self.fetch_window.admitted_loops;
         let slow_loops =
             (self.voting_loops - overtaken_loops - self.overload.resuming_loops).keep_if(self.has_slow_rounds());
+        // An earlier request would be sent in periods that are merely slow. A later one could not repair a loss in time.
+        let slow_delay = self.overload.find_decision_delay().map_or(0, |delay| 2 * delay);
         for index in waiting_loops.rotate_members(self.fetch_window.next_index).chain(loops - waiting_loops) {
             let (head, slot) = (self.log.heads[index], self.agreement.get_open_slot(index));
             let hop_count = if self.agreement.is_contested(slot) { BALLOT_START_HOP_COUNT } else { 2 };
             let first_time = if outdated_loops.contains(index) {
                 Time::MIN
-            } else if slow_loops.contains(index) {
+            } else if (slow_loops & late_loops).contains(index) && self.overload.is_lasting() {
                 let Progress { in_flight_until, opened_at, .. } = self.progress[index];
                 let silent_at = in_flight_until.max(opened_at) + offset + timing.period_ns;
                 // Until then the loop may only be waiting for its frames.
                 let observed_at = timing.get_hop_time(self.period, LATE_CUTOFF_HOP_COUNT + 1);
                 if observed_loops.contains(index) { silent_at } else { silent_at.max(observed_at) }
             } else {
-                timing.get_hop_time(head.period + 1, hop_count)
+                let slow_at =
+                    timing.get_tick(head.period + 1) + if slow_loops.contains(index) { slow_delay } else { 0 };
+                timing.get_hop_time(head.period + 1, hop_count).max(slow_at)
             };
             let get_due_time = |fetch_at: Time| first_time.max(fetch_at.saturating_add(offset));
             if clock.now >= get_due_time(self.progress[index].fetch_at) {
@@ -295,7 +299,7 @@ impl Replica {
             let needs_readings = self.requests[peer].requests[index].1.missing_value.is_some();
             let is_crossed = distance < 0 && !needs_readings && self.is_vote_in_flight(index);
             // One that lacks only the last decision keeps the vote until its next slot opens.
-            let is_deferred = distance == 0 && self.reads_requests_late() && self.is_vote_in_flight(index);
+            let is_deferred = distance == 0 && self.reads_requests_late(index) && self.is_vote_in_flight(index);
             slots.set_member(open_slot, distance < slot_count && !is_crossed && !is_deferred);
         }
         self.agreement.resend_votes(peer, slots, effects, |slot| {
@@ -304,16 +308,17 @@ impl Replica {
         });
     }
 
-    /// True if the worker's other work can delay a request by half a period. A stall alone also makes a worker busy.
+    /// True if the worker's other work can delay a request by half a period. That of a timely loop may still save its deadline.
     #[inline]
-    fn reads_requests_late(&self) -> bool {
-        self.overload.is_worker_busy && self.progress.len() + self.overload.other_load.late_count > OVERLOAD_LOOP_COUNT
+    fn reads_requests_late(&self, index: usize) -> bool {
+        let is_late = self.log.heads[index].period + 1 < self.period || !self.timely_loops.contains(index);
+        self.overload.is_lasting() && is_late
     }
 
     /// True if a request can have crossed the last vote in the loop's open slot.
     #[inline]
     fn is_vote_in_flight(&self, index: usize) -> bool {
-        let read_delay = if self.reads_requests_late() { self.settings.timing.period_ns / 2 } else { 0 };
+        let read_delay = if self.reads_requests_late(index) { self.settings.timing.period_ns / 2 } else { 0 };
         self.clock.monotonic < self.progress[index].in_flight_until + read_delay
     }
 
@@ -340,8 +345,8 @@ impl Replica {
                 // Otherwise the vote in flight is one of the next slot.
                 let is_last_vote = !has_observed(self.replica_index, open_slot);
                 let committed_at = self.agreement.get_milestones(slot, self.clock.now).committed_at;
-                let is_recent =
-                    self.reads_requests_late() && self.clock.now < committed_at + self.settings.timing.period_ns / 2;
+                let is_recent = self.reads_requests_late(index)
+                    && self.clock.now < committed_at + self.settings.timing.period_ns / 2;
                 (is_last_vote || is_recent) && self.agreement.has_observed_decision(peer, slot)
             }
             None => false,

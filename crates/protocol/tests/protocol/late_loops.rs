@@ -109,23 +109,58 @@ fn only_a_timely_period_that_no_replica_has_skipped_renews_the_exemption() {
     }
 }
 
+/// The shard decides 8 periods at `usual_hop_count`, and then gets no vote. Returns the hops from the tick to its first `FETCH`.
+fn find_first_fetch(usual_hop_count: i64, other_load: Load, decided_count: LoopId) -> Option<i64> {
+    let loop_count = OVERLOAD_LOOP_COUNT as LoopId + 1;
+    let mut node = Node::start_voting_shard(0..loop_count, 0);
+    node.replica.set_worker_load(other_load, true);
+    for period in EPOCH + 1..=EPOCH + 8 {
+        node.set_time(period, usual_hop_count);
+        decide_period(&mut node, period - 1, period);
+    }
+    node.observe_slot(9);
+    node.loop_ids = 0..decided_count;
+    node.receive_decision(9, EPOCH + 9);
+    node.loop_ids = decided_count..loop_count;
+    (2..16).find(|&hop_count| {
+        node.advance_time(EPOCH + 9, hop_count);
+        node.has_sent(9, |body| matches!(body, Body::Fetch(_)))
+    })
+}
+
 #[test]
-fn the_undecided_loops_of_a_busy_worker_fetch_a_period_after_their_last_vote() {
-    let many = OVERLOAD_LOOP_COUNT as LoopId + 1;
-    for (decided_count, is_busy, expected) in [(0, true, [false, true]), (0, false, [true; 2]), (1, true, [true; 2])] {
-        let mut node = Node::start_voting_shard(0..many, 0);
-        node.replica.set_worker_load(Load::default(), is_busy);
+fn many_undecided_loops_fetch_after_twice_their_usual_time() {
+    assert_eq!(find_first_fetch(1, Load::default(), 0), Some(2));
+    assert_eq!(find_first_fetch(3, Load::default(), 0), Some(6));
+    assert_eq!(find_first_fetch(3, Load::default(), 1), Some(2));
+    assert_eq!(find_first_fetch(1, OVERLOADED, 0), Some(2));
+}
+
+#[test]
+fn a_late_loop_of_a_lasting_overload_fetches_a_period_after_its_vote() {
+    for (other_load, expected) in [(OVERLOADED, [false, true]), (Load::default(), [true; 2])] {
+        let mut node = Node::start_voting(0);
+        node.replica.set_worker_load(other_load, true);
         node.run_slots(1..=8);
-        node.observe_slot(9);
-        node.advance_time(EPOCH + 9, 4);
-        node.loop_ids = 0..decided_count;
-        node.receive_decision(9, EPOCH + 9);
-        node.loop_ids = decided_count..many;
-        let has_fetched = [(9, 7), (10, 2)].map(|(offset, hop_count)| {
+        (9..=11).for_each(|offset| node.set_time(EPOCH + offset, 0));
+        node.observe_slot(12);
+        let has_fetched = [(12, 7), (13, 2)].map(|(offset, hop_count)| {
             node.advance_time(EPOCH + offset, hop_count);
             node.has_sent(9, |body| matches!(body, Body::Fetch(_)))
         });
-        assert_eq!(has_fetched, expected, "decided_count={decided_count}, is_busy={is_busy}");
+        assert_eq!(has_fetched, expected, "other_load={other_load:?}");
+    }
+}
+
+#[test]
+fn a_late_ballot_skips_a_period_unless_the_loop_is_exempt() {
+    for is_busy in [false, true] {
+        let mut node = decide_late(0, is_busy);
+        node.set_time(EPOCH + 3, 1);
+        node.receive_frame(EPOCH + 3, b"true");
+        node.receive_message(&[1], 2, Body::Contested);
+        decide_period(&mut node, EPOCH + 1, EPOCH + 2);
+        assert_eq!(has_observed(&node, EPOCH + 3), is_busy);
     }
 }
 

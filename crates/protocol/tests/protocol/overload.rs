@@ -160,7 +160,8 @@ fn a_voting_peer_gets_no_certificate_of_a_slot_that_it_has_executed() {
 /// Replica 0 has decided slot 1 at 1Δ of the next period, and has then observed in slot 2. Replica 1 asks for slot 1 at `hop_count`.
 fn answer_late_request(hop_count: i64, is_busy: bool) -> Node {
     let mut node = Node::start_voting(0);
-    node.replica.set_worker_load(Load { late_count: OVERLOAD_LOOP_COUNT }, is_busy);
+    node.replica.set_worker_load(Load { late_count: OVERLOAD_LOOP_COUNT + 1 }, is_busy);
+    [0, 1].into_iter().for_each(|offset| node.set_time(EPOCH + offset, 0));
     node.receive_frame(EPOCH + 1, b"true");
     node.receive_message(&[1, 2], 1, Body::Observed(create_input(EPOCH + 1, b"true").compute_digest()));
     node.receive_message(&[1, 2], 1, Body::CommitObserved);

@@ -217,7 +217,7 @@ fn a_stall_that_lasts_until_the_end_explains_misses_only_on_a_real_machine() {
 fn on_a_real_machine_only_a_step_that_exceeds_its_time_is_slow() {
     // The overload causes recovery ballots, after which a step has 400 us.
     for (loop_count, step_us, cause) in [(24, 390, MissCause::Overload), (1, 1950, MissCause::SlowStep)] {
-        let keys = format!("cost_model = 'optimistic'\nworker_count = 1\nload = [{{ extra_step_us = {step_us} }}]");
+        let keys = format!("worker_count = 1\nload = [{{ extra_step_us = {step_us} }}]");
         let trace = Trace::simulate_text(&(format_scenario(40, loop_count, &[]) + &keys));
         let report = relabel_as_real_run(&trace).expect_clean();
         let step_causes: Vec<_> =
@@ -244,7 +244,7 @@ fn on_a_real_machine_a_short_step_that_waits_without_a_load_is_a_violation() {
 /// The simulator's hops take at most 60 us, so only the workers' own load makes them late.
 #[test]
 fn a_late_hop_of_a_busy_worker_excuses_no_miss_on_a_real_machine() {
-    let keys = "cost_model = 'optimistic'\nworker_count = 1\nshard_count = 1\nshard_size = 512";
+    let keys = "worker_count = 1\nshard_count = 1\nshard_size = 512";
     let faults = ["kind = 'divergent_sensor'", "kind = 'equivocate', node = 'replica3'"];
     let mut violation_count = 0;
     for seed in 1..=8 {

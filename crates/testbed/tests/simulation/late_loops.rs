@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use Disturbance::{DivergentPeriod, LateFrames, Pause};
-use quorumloop_wire::Period;
+use quorumloop_wire::{Body, Period};
 
 const QUIET_LIAR: &str = "kind = 'equivocate', node = 'replica3', withholds_commits = true, focus_loop_count = 8";
 /// A ballot in every loop takes this worker about a period.
@@ -171,17 +171,41 @@ fn ballots_in_128_loops_of_one_shard_miss_no_deadline() {
 }
 
 /// The loops from 32 on need the votes of the replica that floods.
-#[test]
-fn a_flood_of_variants_beside_a_liar_in_other_loops_misses_no_deadline() {
+#[track_caller]
+fn check_flood_of_variants(period_us: u32) {
     let [first, second] = [0..32, 32..64].map(Vec::from_iter);
     let faults = [
         "kind = 'divergent_sensor'".into(),
         format!("kind = 'equivocate', node = 'replica3', variant_count = 1024, loops = {first:?}"),
         format!("kind = 'equivocate', node = 'replica0', withholds_commits = true, loops = {second:?}"),
     ];
-    let keys = "duration_ms = 60; controller = 'inverter'; loop_count = 64; shard_size = 64; shard_count = 1; \
-                period_us = 10000; delay_bound_us = 1000; worker_count = 1";
-    let run = Run::simulate_with_probe(keys, &faults).expect_no_miss();
+    let keys = format!(
+        "duration_ms = 60; controller = 'inverter'; loop_count = 64; shard_size = 64; shard_count = 1; \
+         period_us = {period_us}; delay_bound_us = {}; worker_count = 1",
+        period_us / 10
+    );
+    let run = Run::simulate_with_probe(&keys, &faults).expect_no_miss();
     let message_count = run.get_messages(3).count() as Period;
     assert!(message_count > 6000 * run.report.period_count, "message_count={message_count}");
+}
+
+#[test]
+fn a_flood_of_variants_beside_a_liar_in_other_loops_misses_no_deadline() {
+    check_flood_of_variants(10_000);
+}
+
+/// At this period the flood makes its sender late, also in the loops in which it is correct.
+#[test]
+#[should_panic(expected = "Deadlines missed")]
+fn known_issue_a_flood_of_variants_that_delays_its_sender_costs_deadlines_beside_another_liar() {
+    check_flood_of_variants(2000);
+}
+
+#[test]
+fn a_stall_of_60_periods_causes_no_reports() {
+    let keys = format!("controller = 'inverter'; loop_count = 200; duration_ms = 160; {ONE_SHARD}");
+    let run = Run::simulate_with_probe(&keys, &[&Pause(60).format_fault(FIRST_PHASE), QUIET_LIAR]);
+    assert!(run.report.missed_periods.len() <= 60 + 4, "{run}");
+    let messages = (0..3).flat_map(|replica| run.get_messages(replica));
+    assert_eq!(messages.filter(|(_, message)| matches!(message.body, Body::Report(_))).count(), 0);
 }

@@ -145,13 +145,13 @@ fn votes_that_are_aimed_at_timeouts_are_masked() {
 
 #[test]
 fn replayed_messages_are_dropped() {
-    // With the measured costs, this seed has no drop for an invalid signature.
-    let keys = format!("{KEYS}; cost_model = 'optimistic'");
-    let run = Run::simulate_with_probe(&keys, &["kind = 'replay', node = 'replica3'"]).expect_no_miss();
-    let without_fault = Run::simulate(&keys, NO_FAULT);
-    assert!((0..4).all(|loop_id| run.get_setpoints(loop_id) == without_fault.get_setpoints(loop_id)), "{run}");
+    let fault = "kind = 'replay', node = 'replica3'";
+    let run = simulate_lies(&[fault]);
     // The liar repeats an observation and a commit in each of 100 periods, and most are for slots that are gone.
-    assert!(run.count_drops("out_of_range") > 100 * 3 && run.count_drops("invalid_signature") > 0, "{run}");
+    assert!(run.count_drops("out_of_range") > 100 * 3, "{run}");
+    // Only with these costs does a replayed batch arrive while its signature is still needed.
+    let run = Run::simulate(&format!("{KEYS}; cost_model = 'optimistic'"), &[fault]).expect_no_miss();
+    assert!(run.count_drops("invalid_signature") > 0, "{run}");
 }
 
 #[test]

@@ -54,7 +54,7 @@ fn check_slow_ballot(delay_us: u32, fault: &str, missed_count_max: u64) {
     let replicas = "['replica0', 'replica1', 'replica2']";
     let link = format!("kind = 'link', from = {replicas}, to = {replicas}, delay_us = {delay_us}, at_ms = 20");
     let faults = ["kind = 'divergent_sensor', at_ms = 20, duration_ms = 2", &link, fault];
-    let keys = "cost_model = 'optimistic'; duration_ms = 100";
+    let keys = "duration_ms = 100";
     Run::simulate(keys, &faults[1..]).expect_no_miss();
     let run = Run::simulate(keys, &faults);
     assert!(run.report.missed_count <= missed_count_max, "the misses outlast their cause\n{run}");
@@ -79,5 +79,16 @@ fn slow_ballots_do_not_wait_for_each_other_indefinitely() {
 #[test]
 #[should_panic(expected = "the misses outlast their cause")]
 fn known_issue_hops_of_almost_half_a_period_prolong_an_overload() {
-    check_slow_ballot(850, CRASH, 8);
+    check_slow_ballot(830, CRASH, 8);
+}
+
+/// The quick steps of a period take each worker longer than the period. In the order of their loops, the last would wait 73 periods.
+#[test]
+fn a_backlog_of_quick_steps_starves_no_loop() {
+    let keys =
+        "duration_ms = 80; loop_count = 200; shard_size = 200; worker_count = 1; load = [{ extra_step_us = 10 }]";
+    let run = Run::simulate(keys, NO_FAULT);
+    let decisions = (0..4).flat_map(|replica| run.get_decisions(replica));
+    let lag_max = decisions.map(|(period, decision)| period + run.first_period - decision.period).max().unwrap();
+    assert!(lag_max <= 8, "lag_max={lag_max}\n{run}");
 }

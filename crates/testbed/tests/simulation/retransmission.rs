@@ -25,3 +25,20 @@ fn requests_for_votes_that_are_merely_late_cost_no_deadline() {
 fn every_loop_recovers_a_lost_burst_within_its_period() {
     assert_eq!(find_fetching_loops("duration_ms = 0.3, loss = 1"), Vec::from_iter(0..40));
 }
+
+/// One datagram has the votes of a whole shard, and the third replica's votes are needed.
+#[test]
+fn a_lost_datagram_of_a_busy_worker_is_repaired_within_its_period() {
+    let replicas = "['replica0', 'replica1', 'replica2']";
+    for (shard_keys, loss, missed_percent_max) in [
+        ("loop_count = 200; shard_size = 64", 0.01, 1),
+        ("loop_count = 200; shard_size = 200", 0.01, 1),
+        ("loop_count = 64", 0.05, 4),
+    ] {
+        let link = format!("kind = 'link', from = {replicas}, to = {replicas}, loss = {loss}");
+        let keys = format!("duration_ms = 600; controller = 'inverter'; worker_count = 1; {shard_keys}");
+        let run = Run::simulate(&keys, &[&link, "kind = 'crash', node = 'replica3'"]);
+        let deadline_count = run.report.loop_count as u64 * run.report.period_count as u64;
+        assert!(100 * run.report.missed_count <= missed_percent_max * deadline_count, "{run}");
+    }
+}

@@ -76,7 +76,7 @@ fn the_loops_are_divided_among_the_devices_and_those_among_the_shards() {
 #[test]
 fn one_signature_covers_many_devices_and_each_gets_only_its_own_votes() {
     // The 200 statements fill two batches, and no device must be in both.
-    let keys = "cost_model = 'optimistic'; loop_count = 200; device_count = 7; shard_count = 1; shard_size = 512; duration_ms = 20";
+    let keys = "loop_count = 200; device_count = 7; shard_count = 1; shard_size = 512; duration_ms = 20";
     let run = Run::simulate_with_probe(keys, NO_FAULT).expect_no_miss();
     let (mut recipients, mut batch_counts) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeMap::<_, BTreeSet<_>>::new());
     for (delivery, header, _, payload) in

@@ -103,21 +103,33 @@ fn substitutes_keep_the_promises_through_long_stalls_and_restarts() {
 }
 
 /// The observations of every second period are slow, so they are suspended while other workers execute the alternatives.
-#[test]
-fn a_stalled_step_is_repeated_beside_a_suspended_candidate_of_its_loop() {
+#[track_caller]
+fn check_stalled_alternative(cost_model: &str, (seed, worker_count, step_us, observation_us): (u64, u32, u32, u32)) {
     let faults = [
         "kind = 'divergent_sensor', sources = ['ac']",
         "kind = 'crash', node = 'replica3'",
         "kind = 'stall', node = 'replica0', share = 0.15, longest_us = 8000",
     ];
-    // With these seeds, a stall begins in the step of the alternative that is then decided.
-    for (seed, worker_count, step_us, observation_us) in [(3, 6, 200, 1000), (4, 3, 300, 1500)] {
-        let format_load = |ms| format!("{{ extra_step_us = {observation_us}, at_ms = {ms}, duration_ms = 0.15 }}");
-        let loads = Vec::from_iter((10..300).step_by(4).map(format_load)).join(", ");
-        let keys = format!(
-            "seed = {seed}; duration_ms = 300; controller = 'inverter'; loop_count = 1; worker_count = {worker_count}; \
-             cost_model = 'optimistic'; load = [{{ extra_step_us = {step_us} }}, {loads}]"
-        );
-        Run::simulate(&keys, &faults).expect_no_miss();
-    }
+    let format_load = |ms| format!("{{ extra_step_us = {observation_us}, at_ms = {ms}, duration_ms = 0.15 }}");
+    let loads = Vec::from_iter((10..300).step_by(4).map(format_load)).join(", ");
+    let keys = format!(
+        "seed = {seed}; duration_ms = 300; controller = 'inverter'; loop_count = 1; worker_count = {worker_count}; \
+         cost_model = '{cost_model}'; load = [{{ extra_step_us = {step_us} }}, {loads}]"
+    );
+    Run::simulate(&keys, &faults).expect_no_miss();
+}
+
+const STALLED_ALTERNATIVES: [(u64, u32, u32, u32); 2] = [(3, 6, 200, 1000), (4, 3, 300, 1500)];
+
+/// With these seeds and the optimistic costs, a stall begins in the step of the alternative that is then decided.
+#[test]
+fn a_stalled_step_is_repeated_beside_a_suspended_candidate_of_its_loop() {
+    STALLED_ALTERNATIVES.into_iter().for_each(|case| check_stalled_alternative("optimistic", case));
+    check_stalled_alternative("measured", STALLED_ALTERNATIVES[0]);
+}
+
+#[test]
+#[should_panic(expected = "because a correct node was stalled")]
+fn known_issue_stalls_of_three_workers_with_slow_candidates_cost_deadlines_beside_a_crash() {
+    check_stalled_alternative("measured", STALLED_ALTERNATIVES[1]);
 }

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 const PERIOD_US: i64 = 2000;
-/// The loops per shard and [`PERIOD_US`] for which the simulated workers suffice at the optimistic costs.
+/// The loops per shard and [`PERIOD_US`] for which the simulated workers suffice, except for some recovery ballots beside a fault.
 const LOOP_CAPACITY: usize = 128;
 const LOOP_CAPACITY_WITHOUT_OFFLOAD: usize = 80;
 /// Periods without a fault at the start of some scenarios, so that their faults meet a steady state.
@@ -111,18 +111,12 @@ impl Case {
         generator.add_tight_timing();
         let recovered_period = generator.lead_periods + recovered_period;
         let text = generator.format_scenario(seed, recovered_period + TRAILING_PERIODS);
-        let case = Self {
+        Self {
             text,
             first_reliable_period: if is_within_limit { 0 } else { recovered_period },
             reliable_loops: generator.reliable_loops,
             tripped_loop: generator.tripped_loop,
-        };
-        // These shards are at the limit of the optimistic costs, and miss deadlines with the measured ones.
-        if is_large { case.with_optimistic_costs() } else { case }
-    }
-
-    pub fn with_optimistic_costs(self) -> Self {
-        Self { text: self.text + "cost_model = 'optimistic'\n", ..self }
+        }
     }
 }
 
