@@ -279,3 +279,12 @@ fn a_finished_worker_serves_the_undecided_shards_of_a_slower_one() {
     let liar = format_fault("equivocate", "replica3", "withholds_commits = true");
     Run::simulate(keys, &[liar, format_fault("stall", "replica0", "share = 0.1, longest_us = 600")]).expect_no_miss();
 }
+
+/// The workers are as busy as with 200 sites on 32 cores, so the rest of the period is too short for a takeover.
+#[test]
+#[should_panic(expected = "Deadlines missed")]
+fn known_issue_stalls_cost_deadlines_if_each_worker_has_three_shards_of_devices() {
+    let keys = "loop_count = 48; device_count = 48; shard_count = 6; sensor_delay_us = 400; host_slowdown = 2.4; duration_ms = 200";
+    let liar = format_fault("equivocate", "replica3", "withholds_commits = true");
+    Run::simulate(keys, &[liar, format_fault("stall", "replica0", "share = 0.1, longest_us = 2000")]).expect_no_miss();
+}
