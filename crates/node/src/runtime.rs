@@ -6,7 +6,9 @@ use crate::replacement::Replacement;
 use crate::saving::{DiskThread, SavedData, WriteRequest, save_certificates};
 use crate::shared_thread::{NodeWorkers, share_threads};
 use crate::stolen_time::{StolenTimeMeter, read_thread_cpu_time};
-use crate::system::scheduler::{has_real_time_policy, pin_thread, set_fifo_policy, set_normal_policy};
+use crate::system::scheduler::{
+    has_real_time_policy, pin_thread, set_fifo_policy, set_highest_weight, set_normal_policy,
+};
 use crate::warm_up::WarmUp;
 use crate::{CurrentHost, SystemHost};
 use quorumloop_engine::{Host, Poll, Worker};
@@ -78,8 +80,8 @@ pub struct Scheduling {
     pub polling: Polling,
     /// The core of each worker; empty to let the kernel choose.
     pub cores: Vec<usize>,
-    /// Run sleeping workers under `SCHED_FIFO` where that is permitted. Never applies to the others, which the
-    /// kernel's real-time throttling would stop for whole periods.
+    /// Raise the workers' priority where that is permitted. Sleeping ones get `SCHED_FIFO`. The kernel's real-time throttling
+    /// would stop busy ones for whole periods, so those get the lowest nice value. Other threads then need spare cores.
     pub is_real_time: bool,
 }
 
@@ -268,7 +270,12 @@ fn apply_scheduling(scheduling: &Scheduling, worker_index: usize) -> io::Result<
     } else if scheduling.polling.can_sleep() && scheduling.is_real_time {
         _ = set_fifo_policy(FIFO_PRIORITY);
     }
-    Ok(if has_real_time_policy() { "real-time priority" } else { "normal priority" })
+    if has_real_time_policy() {
+        return Ok("real-time priority");
+    }
+    // A thread of equal weight that wakes on a busy worker's core takes it for milliseconds, even while another core is idle.
+    let needs_weight = scheduling.polling == Polling::Busy && scheduling.is_real_time;
+    Ok(if needs_weight && set_highest_weight().is_ok() { "high priority" } else { "normal priority" })
 }
 
 /// The worker has done no work since `started_at`. If it polls on a core of its own, only the host can have made that take

@@ -203,6 +203,27 @@ fn a_busy_worker_leaves_an_inherited_real_time_policy_that_would_be_throttled() 
 }
 
 #[test]
+fn only_a_busy_worker_gets_the_lowest_nice_value() {
+    let (hosts, node) = (Hosts::create("weight"), create_node(SENDER));
+    let rings = RecordRings::create(&node.cluster, SENDER).unwrap();
+    let host = SystemHost::new(&node, hosts.open_network(SENDER), rings).unwrap();
+    let own_value = rustix::process::getpriority_process(None).unwrap();
+    let is_permitted = std::thread::spawn(|| rustix::process::setpriority_process(None, -20).is_ok()).join().unwrap();
+    let raised = if is_permitted { (-20, "high") } else { (own_value, "normal") };
+    for (polling, is_real_time, (expected_value, expected_name)) in [
+        (Polling::Busy, true, raised),
+        (Polling::Busy, false, (own_value, "normal")),
+        (Polling::Yield, true, (own_value, "normal")),
+    ] {
+        let ((sender, thread_ids), scheduling) = (channel(), Scheduling { polling, cores: Vec::new(), is_real_time });
+        let runtime = Runtime::start_workers(&host, vec![Box::new(IdleWorker(Some(sender)))], &scheduling).unwrap();
+        let values = [Some(thread_ids.recv().unwrap()), None].map(rustix::process::getpriority_process);
+        assert_eq!(values, [Ok(expected_value), Ok(own_value)]);
+        assert_eq!(runtime.policy, format!("{polling} polling, {expected_name} priority"));
+    }
+}
+
+#[test]
 fn a_link_without_an_address_receives_nothing() {
     let (local, mut addresses) = (get_loopback_address(7000), [SocketAddr::from(([0; 4], 1)); 6]);
     addresses[usize::from(SENDER)] = local;

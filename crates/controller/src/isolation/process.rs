@@ -9,7 +9,9 @@ use std::sync::{Arc, Mutex};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::net::{RecvFlags, SendFlags, recv, send};
-use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::process::{
+    Pid, PidfdFlags, Signal, getpriority_process, pidfd_open, pidfd_send_signal, setpriority_process,
+};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use super::child::{BLOCKED, EXHAUSTED, FINISHED, INTERRUPTED, PAUSED, RETIRED};
@@ -198,7 +200,7 @@ impl Process {
         count_threads(self.pid) > 1
     }
 
-    /// Gives the process the calling thread's cores and policy. A real-time priority is one lower, so that the thread
+    /// Gives the process the calling thread's cores, policy and nice value. A real-time priority is one lower, so that the thread
     /// preempts it. A failure costs only time.
     pub fn copy_scheduling(&mut self) {
         // SAFETY: the call has no precondition.
@@ -208,6 +210,7 @@ impl Process {
             return;
         }
         _ = sched_getaffinity(None).and_then(|cores| sched_setaffinity(Some(self.pid), &cores));
+        _ = getpriority_process(None).and_then(|nice_value| setpriority_process(Some(self.pid), nice_value));
         let mut parameters = libc::sched_param { sched_priority: 0 };
         // SAFETY: `parameters` outlives the calls, and 0 names the calling thread.
         unsafe {

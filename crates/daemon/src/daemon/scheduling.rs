@@ -77,8 +77,14 @@ pub fn plan_workers(configuration: &Configuration, node: &NodeConfiguration, cor
     let polling_count = core_count.saturating_sub(RESERVED_CORE_COUNT) / node_count;
     let worker_count = (node.worker_count.or(Some(node.cores.len()).filter(|&count| count > 0)))
         .unwrap_or_else(|| count_useful_workers(configuration, node, polling_count.max(1)));
-    let polling = node.polling.unwrap_or(if worker_count <= polling_count { Polling::Busy } else { Polling::Sleep });
-    (worker_count, Scheduling { polling, cores: node.cores.clone(), is_real_time: true })
+    (worker_count, select_scheduling(node.polling, &node.cores, worker_count <= polling_count))
+}
+
+/// `has_spare_cores` says that [`RESERVED_CORE_COUNT`] remain if all workers poll.
+fn select_scheduling(polling: Option<Polling>, cores: &[usize], has_spare_cores: bool) -> Scheduling {
+    let polling = polling.unwrap_or(if has_spare_cores { Polling::Busy } else { Polling::Sleep });
+    // Polling workers of a high priority on every core would starve the threads that accept and save a trip.
+    Scheduling { polling, cores: cores.into(), is_real_time: polling.can_sleep() || has_spare_cores }
 }
 
 /// As [`plan_workers`], for a node whose module may have baseline code. If that is too slow for the workers, it is optimized first.
@@ -121,6 +127,18 @@ mod tests {
                 signing_time: signing_us * 1000,
             };
             assert_eq!(work.count_workers(), expected, "{work:?}");
+        }
+    }
+
+    #[test]
+    fn polling_workers_get_a_high_priority_only_beside_spare_cores() {
+        for (polling, has_spare_cores, expected) in [
+            (None, true, (Polling::Busy, true)),
+            (None, false, (Polling::Sleep, true)),
+            (Some(Polling::Busy), false, (Polling::Busy, false)),
+        ] {
+            let scheduling = select_scheduling(polling, &[], has_spare_cores);
+            assert_eq!((scheduling.polling, scheduling.is_real_time), expected);
         }
     }
 

@@ -1,12 +1,15 @@
 //! Real-time scheduling and core affinity.
 
-use rustix::thread::{CpuSet, sched_setaffinity};
+use rustix::thread::{CpuSet, gettid, sched_setaffinity};
 use std::cell::Cell;
 use std::io;
 use std::time::{Duration, Instant};
 
 /// The least work between two yields of [`yield_if_idle`], whose system calls take about a microsecond.
 const YIELD_INTERVAL: Duration = Duration::from_micros(20);
+
+/// A thread with this nice value has 87 times the default weight.
+const NICE_VALUE_MIN: i32 = -20;
 
 fn set_policy(policy: libc::c_int, priority: i32) -> io::Result<()> {
     let parameters = libc::sched_param { sched_priority: priority };
@@ -22,6 +25,12 @@ pub fn set_fifo_policy(priority: i32) -> io::Result<()> {
 
 pub fn set_normal_policy() -> io::Result<()> {
     set_policy(libc::SCHED_OTHER, 0)
+}
+
+/// Gives the calling thread the highest weight of the normal policy, which the kernel does not throttle. Requires `CAP_SYS_NICE` or
+/// an `RLIMIT_NICE`.
+pub fn set_highest_weight() -> io::Result<()> {
+    Ok(rustix::process::setpriority_process(Some(gettid()), NICE_VALUE_MIN)?)
 }
 
 /// From now on, the calling thread and those that it starts run only while no other thread needs the core. Undoing that
