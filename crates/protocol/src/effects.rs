@@ -22,6 +22,10 @@ pub trait Effects: MessageSink {
     fn find_trip_setpoints(&self, _state: &[u8]) -> Option<&[f32]> {
         None
     }
+    /// False if the command in `frame` can wait for the loop's next regular checkpoint. All replicas must give the same result.
+    fn needs_checkpoint(&self, _frame: &[u8]) -> bool {
+        true
+    }
     /// False keeps the replica from proposing the certified or initial state `base` for a new epoch, because the caller
     /// knows of a later one. The replica still signs what 2 peers propose.
     fn may_start_epoch(&self, _base: &Checkpoint) -> bool {

@@ -270,7 +270,7 @@ impl Command {
 
     /// True if `frame` has the kind of an [`Action::Switch`].
     #[inline]
-    pub(crate) fn is_switch_frame(frame: &[u8]) -> bool {
+    pub fn is_switch_frame(frame: &[u8]) -> bool {
         frame.first() == Some(&SWITCH)
     }
 

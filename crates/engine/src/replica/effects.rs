@@ -6,7 +6,7 @@ use crate::{
     BlockWriter, Cluster, CommandMailbox, Decision, Node, Record, SampleQueues, Shard, StartConditions, hash_state,
 };
 use quorumloop_controller::COMMAND_SOURCE;
-use quorumloop_controller::commands::{CommandState, RECEIPT_COUNT_MAX};
+use quorumloop_controller::commands::{Command, CommandState, RECEIPT_COUNT_MAX};
 use quorumloop_protocol::{
     CHECKPOINT_PERIODS, Effects, Event, Execution, LINEAGE_LENGTH_MAX, Lineage, LoopSet, MessageSink,
 };
@@ -139,6 +139,11 @@ impl Effects for VisitEffects<'_> {
     fn find_trip_setpoints(&self, state: &[u8]) -> Option<&[f32]> {
         let program = &self.cluster.program;
         CommandState::is_tripped_without_values(program.get_command_bytes(state)).then(|| program.get_trip_setpoints())
+    }
+
+    /// A switch comes to all loops in one period, and their checkpoints would overload the next. The regular ones take turns.
+    fn needs_checkpoint(&self, frame: &[u8]) -> bool {
+        !Command::is_switch_frame(frame)
     }
 
     fn may_start_epoch(&self, base: &Checkpoint) -> bool {

@@ -251,11 +251,12 @@ impl Replica {
                 evidence,
             });
             // The last source is the operator's command, which is confirmed only once a checkpoint with it is saved.
-            let has_command = !input.frames[SOURCE_COUNT_MAX - 1].is_empty();
-            if is_new_interval || has_command {
+            let command_frame = input.frames[SOURCE_COUNT_MAX - 1];
+            let has_urgent_command = !command_frame.is_empty() && effects.needs_checkpoint(command_frame);
+            if is_new_interval || has_urgent_command {
                 // A stall makes the checkpoints of many groups due in one slot. After a long one, the disk's period is too old to wait.
                 let is_postponed = self.overload.is_active
-                    && !has_command
+                    && !has_urgent_command
                     && schedule.get_checkpoint_period(index, row.period) < row.period
                     && row.period - previous_period <= STALL_PERIODS;
                 self.postponed_loops.set_member(index, is_postponed);

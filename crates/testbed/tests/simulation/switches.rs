@@ -1,7 +1,9 @@
 //! Scenarios that give running loops other parameters and controllers.
 
 use crate::fixture::*;
-use quorumloop_scenario::Scenario;
+use quorumloop_scenario::{Scenario, get_replica_node};
+use quorumloop_wire::{Checkpoint, Kind, SignedBatch};
+use std::collections::BTreeSet;
 
 const LIAR: [&str; 2] = ["kind = 'equivocate', node = 'replica3'", "kind = 'false_output', node = 'replica3'"];
 const KEYS: &str = "loop_count = 3; duration_ms = 300; command = [{ at_ms = 10, values = [2000, 0, 1] }]";
@@ -22,6 +24,27 @@ fn a_set_beside_a_liar_changes_only_its_loops_and_ends_no_trip() {
         .expect_no_miss();
     let unchanged = Run::simulate(&keys, &LIAR);
     assert_eq!([0, 1, 2].map(|loop_id| find_first_difference(&run, &unchanged, loop_id)), [None, Some(50), None]);
+}
+
+/// Returns the loop and the period of each checkpoint that replica 0 has signed.
+fn list_signed_checkpoints(run: &Run) -> BTreeSet<(u32, i64)> {
+    let datagrams = run.get_datagrams(get_replica_node(0)).filter(|&(_, _, kind, _)| kind == Kind::Checkpoints);
+    let statements = datagrams.flat_map(|(_, _, _, payload)| SignedBatch::parse(payload).unwrap().get_statements());
+    let checkpoints = statements.map(|statement| Checkpoint::parse(statement).unwrap());
+    checkpoints.map(|checkpoint| (checkpoint.loop_id, checkpoint.period - run.first_period)).collect()
+}
+
+#[test]
+fn switches_of_200_loops_beside_a_liar_cost_no_deadline_and_no_checkpoint() {
+    let keys = "loop_count = 200; worker_count = 2; duration_ms = 90";
+    let switches = format!(
+        "set = [{{ at_ms = 10, {FAST_RAMP} }}]; rollback = [{{ at_ms = 48 }}]; \
+         deploy = [{{ at_ms = 28, controller = 'inverter', keep = 'everything' }}]"
+    );
+    let [checkpoints, regular] = [&format!("{keys}; {switches}"), keys]
+        .map(|keys| list_signed_checkpoints(&Run::simulate_with_probe(keys, &LIAR).expect_no_miss()));
+    assert!(regular.len() >= 400, "{regular:?}");
+    assert_eq!(checkpoints.difference(&regular).count(), 0);
 }
 
 #[test]
