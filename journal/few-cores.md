@@ -23,27 +23,41 @@ These are from the Xeon, with 200 loops on 4 cores, matched with the missed peri
 ## Changes
 
 1. **A light load leaves one core without a worker.** The replicas poll and yield on the others, which so never halt or look idle. The checker, the kernel's threads, and a process that starts or
-   exits all use the spare one. The built-in scenario is now such a load: 12 loops on 2 cores instead of 50, and 100 on 4 instead of 200. **That is less work, and no gain in capacity.**
+   exits all use the spare one. That fits 23 loops on 2 cores and 100 on 3 or 4.
 2. With one shard, a device node that shares a core with a replica sleeps.
 3. With one shard, a worker that yields does so after each poll.
 4. A `hybrid` worker with a core to itself does not yield.
 5. The checker yields at most every 20 us. This was not timed by itself.
 6. A replica that shares its core has one shard. 280 loops had three.
+7. Without a spare core, the workers that share a replica's core move to the others for 60 ms when it exits or starts.
+8. All replicas of a run trust its clock. **That changes the test bed, and not a deployment,** where one synchronized replica still offers its time in vain.
 
 ## Results
 
-All figures are misses per million. The first command ran without privileges on the Xeon, alternating with df59ef49. The new runs on EPYC are `benchmark default/`, and the old ones there are from an hour earlier.
+All figures are misses per million. The first command ran without privileges on the Xeon, alternating with df59ef49. The other runs are `benchmark default/`; the old ones on EPYC are from an hour earlier.
+The built-in scenario keeps its 50 and 200 loops.
 
-| Built-in scenario | df59ef49 | Now |
+| Built-in scenario | Before | After |
 |---|---|---|
-| 2 cores, Xeon | 5,412, 13,584, 2,804, each with exit status 3 | 0, 0, 0, each with 0 |
-| 4 cores, Xeon | 17,091, 7,381, 927, each with 3 | 0 and 0 with 0; 56 with 3 |
-| 2 cores, EPYC | 1,800, 1,400, 3,472 | 0, 0, 0 |
-| 4 cores, EPYC | 1, 1,004, 1,545 | 0, 200, 0 |
-| 4 cores, EPYC, still with 200 loops | The same | 0, 403, 200 |
+| 4 cores, Xeon, against df59ef49 | 3,892, 504, 631, each with exit status 3 | 0 and 0 with 0; 408 with 3 |
+| 4 cores, EPYC, against df59ef49 | 1, 1,004, 1,545 | 0, 403, 200 |
+| 2 cores, Xeon, against df59ef49, without change 7 | 4,460, 1,400, 3,876 | 2,600, 2,812, 3,704, each with 3 |
+| 2 cores, Xeon, change 7 by itself, three runs at once | 1,400, 1,400, 2,200, 2,200, 5,168, 6,704 | 0, 0, 3,476, 4,400, 4,528, 9,600 |
+| The periods that those runs missed at the restart | 7, 7, 8, 9, 8, 7 | 0, 0, 1, 0, 0, 1 |
 
-While the Xeon was busier, 6 runs of the first command missed 0, 0, 0, 400, 600 and 600, and two of them exited with 3. One miss that no measured stall explains is enough for that status.
-With 20 loops, 2 cores of the EPYC missed 2,970, 1,200 and 400, so the scenario has 12. Four replicas take about 500 us of their one core without any loop.
+Change 7 removes the one loss that every run on 2 cores had. Two of its runs lost a period to the kernel thread every 512 ms, and three simultaneous ones lost up to 17 in a row at about 6.4 s, for a cause that was not traced. It was not run on EPYC.
+Change 8 is in all figures after the changes, and was not timed by itself. Of 18 missed periods in one traced run without it, 10 had a single loop during the pause or the restart, which is how its ballots showed.
+
+**The target of 100 per million with exit status 0 is met only in some runs.** It allows no missed period, and one that no measured stall explains is enough for status 3. Each node has one worker, so whatever else
+runs on the core of a needed one for a millisecond costs a period. Smaller loads, which leave a core spare, show how much of that is the sharing:
+
+| Load | Xeon | EPYC |
+|---|---|---|
+| 12 loops on 2 cores | 0, 0, 0; while it was busier, 0, 0, 400, 600 | 0, 0, 0 |
+| 20 loops on 2 cores | | 2,970, 1,200, 400 |
+| 100 loops on 4 cores | 0, 0, 56; while it was busier, 0, 600 | 0, 200, 0 |
+
+Commit ad3e2b7b made the first and the last the built-in scenario. That was undone, because it met the target only by doing less. Four replicas take about 500 us of one core without any loop.
 
 Each change by itself, beside the liar on 4 cores of the EPYC, in three alternating runs of 4 s with two such runs at once:
 

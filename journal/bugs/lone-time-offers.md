@@ -8,7 +8,7 @@
 **Cause.** The fault injector reports an exact clock, because all nodes of a scenario share one. It wraps only the nodes that have a fault. The others asked the kernel, and got no bound on the error.
 So the former liar alone added a time offer to each loop's observation once a second. No offer was ever accepted, and with only 3 replicas running each needed a ballot. Each replica also made a system call for it.
 
-**Fix.** The launcher declares the clock of every node as exact, as the simulator does.
+**Fix.** The launcher declares the clock of every node as exact, as the simulator does. A deployment with only one synchronized replica still has these offers, which the README lists.
 
 **Test.** `replicas_without_a_fault_offer_their_time` in `tests/processes/time_offers.rs`. It fails without the fix only on a host without a time service.
 

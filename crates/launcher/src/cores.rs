@@ -22,14 +22,18 @@ pub fn list_allowed_cores() -> io::Result<Vec<usize>> {
 
 /// Moves the calling thread, and so all that it starts, to `cores`.
 pub fn restrict_thread(cores: &[usize]) -> io::Result<()> {
-    let mut set = CpuSet::new();
-    cores.iter().for_each(|&core| set.set(core));
-    Ok(sched_setaffinity(None, &set)?)
+    Ok(sched_setaffinity(None, &create_core_set(cores))?)
 }
 
-/// Moves all threads of the process `process_id` to the cores of the calling thread.
-pub fn move_process_to_own_cores(process_id: u32) -> io::Result<()> {
-    let cores = sched_getaffinity(None)?;
+fn create_core_set(cores: &[usize]) -> CpuSet {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|&core| set.set(core));
+    set
+}
+
+/// Moves all threads of the process `process_id` to `cores`.
+pub fn move_process(process_id: u32, cores: &[usize]) -> io::Result<()> {
+    let cores = create_core_set(cores);
     for entry in std::fs::read_dir(format!("/proc/{process_id}/task"))? {
         let thread_id = entry?.file_name().to_str().and_then(|name| Pid::from_raw(name.parse().ok()?));
         // This fails only if the thread has just ended.
@@ -60,4 +64,21 @@ fn has_idle_core() -> bool {
 /// False while another run has reserved these cores, or other programs occupy all of them.
 pub fn are_cores_free() -> bool {
     sched_getaffinity(None).is_ok_and(|cores| lock_cores(&cores).is_some()) && (0..3).any(|_| has_idle_core())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_moves_to_a_core_and_back() {
+        let cores = list_allowed_cores().unwrap();
+        let mut child = std::process::Command::new("cat").stdin(std::process::Stdio::piped()).spawn().unwrap();
+        for expected in [&cores[..1], &cores[cores.len() - 1..], &cores] {
+            move_process(child.id(), expected).unwrap();
+            assert_eq!(list_cores(&sched_getaffinity(Some(Pid::from_child(&child))).unwrap()), expected);
+        }
+        // That closes its input.
+        child.wait().unwrap();
+    }
 }

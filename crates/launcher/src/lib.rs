@@ -54,6 +54,9 @@ const SAMPLE_INTERVAL: Time = 200_000_000;
 /// From choosing time 0 until then, so that every node and the checker learn it in time.
 const START_NOTICE: Time = 30_000_000;
 
+/// A replica's exit, start and rejoin end within this time.
+const RESTART_DURATION: Time = 60_000_000;
+
 /// The progress of a run.
 #[derive(Clone, Copy)]
 pub struct Status {
@@ -159,6 +162,7 @@ pub fn run_scenario(
             entries,
             is_interrupted,
             sample_at: 0,
+            return_at: Time::MAX,
             origin: None,
             memory,
             activity,
@@ -234,6 +238,8 @@ struct Supervisor<'a> {
     entries: Sender<Entry<'static>>,
     is_interrupted: &'a AtomicBool,
     sample_at: Time,
+    /// The monotonic time at which the processes that [`Self::vacate_core`] has moved return to their cores.
+    return_at: Time,
     /// The monotonic time of time 0, once it is set.
     origin: Option<Time>,
     memory: MemorySeries,
@@ -330,14 +336,32 @@ impl Supervisor<'_> {
 
     /// The nodes of a process have the same actions, so only those of its first node are applied.
     fn apply_action(&mut self, node: NodeId, action: ProcessAction) -> Result<()> {
-        let Some(process) = self.processes.iter_mut().find(|process| process.get_node_ids()[0] == node) else {
+        let Some(index) = self.processes.iter().position(|process| process.get_node_ids()[0] == node) else {
             return Ok(());
         };
+        if matches!(action, ProcessAction::Kill | ProcessAction::Start(_)) && self.origin.is_some() {
+            self.vacate_core(index)?;
+        }
+        let process = &mut self.processes[index];
         let node_ids = process.get_node_ids().to_vec();
         process.apply_action(action, |change| {
             let at = read_monotonic_time() + self.clock_offset;
             node_ids.into_iter().for_each(|node| _ = self.entries.send(Entry::Process { node, change, at }));
         })
+    }
+
+    /// Moves the other processes off the core of the replica at `index`, whose exit and start keep it for whole time slices.
+    fn vacate_core(&mut self, index: usize) -> Result<()> {
+        let process = &self.processes[index];
+        let Some(core) = process.find_contended_core().filter(|_| process.is_replica()) else { return Ok(()) };
+        let other_cores = Vec::from_iter(list_allowed_cores()?.into_iter().filter(|&other_core| other_core != core));
+        for (other_index, other) in self.processes.iter().enumerate() {
+            if other_index != index && other.find_contended_core() == Some(core) && !other_cores.is_empty() {
+                other.move_to_cores(&other_cores);
+            }
+        }
+        self.return_at = read_monotonic_time() + RESTART_DURATION;
+        Ok(())
     }
 
     /// Samples the processes while it waits. Returns false if the run was interrupted.
@@ -347,14 +371,19 @@ impl Supervisor<'_> {
             if now >= time {
                 return Ok(true);
             }
-            if now >= self.sample_at {
+            if now >= self.return_at {
+                self.return_at = Time::MAX;
+                for process in &self.processes {
+                    process.find_contended_core().inspect(|&core| process.move_to_cores(&[core]));
+                }
+            } else if now >= self.sample_at {
                 self.sample_at = now + SAMPLE_INTERVAL;
                 self.processes.iter_mut().try_for_each(NodeProcess::sample_usage)?;
                 if let Some(origin) = self.origin {
                     self.memory.add_sample(now - origin, self.processes.iter().map(NodeProcess::get_memory_mib))?;
                 }
             } else {
-                std::thread::sleep(Duration::from_nanos((time.min(self.sample_at) - now) as u64));
+                std::thread::sleep(Duration::from_nanos((time.min(self.sample_at).min(self.return_at) - now) as u64));
             }
         }
         Ok(false)

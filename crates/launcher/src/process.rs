@@ -1,7 +1,7 @@
 //! Starts, stops and measures the process of one or more nodes.
 
 use crate::child::{CHILD_COMMAND, LAUNCH_VARIABLE, Launch};
-use crate::cores::{list_allowed_cores, move_process_to_own_cores, restrict_thread};
+use crate::cores::{list_allowed_cores, move_process, restrict_thread};
 use anyhow::{Context, Result, bail};
 use quorumloop_files::entry::ProcessChange;
 use quorumloop_node::ProcessUsage;
@@ -51,6 +51,22 @@ impl NodeProcess {
 
     pub fn get_node_ids(&self) -> &[NodeId] {
         &self.launch.process.node_ids
+    }
+
+    /// Returns the core of its only worker, if another replica's worker has it too and no core is spare.
+    pub fn find_contended_core(&self) -> Option<usize> {
+        let Launch { plan, placement, .. } = &self.launch;
+        let [core] = placement.cores[..] else { return None };
+        (plan.shares_cores && placement.shares_replica_core).then_some(core)
+    }
+
+    pub fn is_replica(&self) -> bool {
+        self.launch.process.is_replica
+    }
+
+    pub fn move_to_cores(&self, cores: &[usize]) {
+        // This fails only if the process has exited, which the next sample reports.
+        self.running.iter().for_each(|running| _ = move_process(running.child.id(), cores));
     }
 
     fn read_disk(&self) -> Option<Vec<u8>> {
@@ -134,7 +150,7 @@ impl NodeProcess {
             if !self.launch.plan.shares_cores && self.launch.placement.shares_replica_core {
                 // An exit takes milliseconds, which the other replicas on its cores need.
                 _ = kill_process(Pid::from_child(&running.child), Signal::STOP);
-                _ = move_process_to_own_cores(running.child.id());
+                _ = list_allowed_cores().and_then(|cores| move_process(running.child.id(), &cores));
             }
             _ = running.child.kill();
             self.unreaped = Some(running.child);
