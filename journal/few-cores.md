@@ -46,6 +46,7 @@ The built-in scenario keeps its 50 and 200 loops.
 | The periods that those runs missed at the restart | 7, 7, 8, 9, 8, 7 | 0, 0, 1, 0, 0, 1 |
 
 Change 7 removes the one loss that every run on 2 cores had. Two of its runs lost a period to the kernel thread every 512 ms, and three simultaneous ones lost up to 17 in a row at about 6.4 s, for a cause that was not traced. It was not run on EPYC.
+Five more runs of the first command on the Xeon, with all changes, missed 2,940 to 5,832 on 2 cores, at most 3 in a row, and 0, 0, 400, 547 and 3,674 on 4. On 2 cores that is 15 to 29 periods, and the kernel thread runs 19 times in a run.
 Change 8 is in all figures after the changes, and was not timed by itself. Of 18 missed periods in one traced run without it, 10 had a single loop during the pause or the restart, which is how its ballots showed.
 
 **The target of 100 per million with exit status 0 is met only in some runs.** It allows no missed period, and one that no measured stall explains is enough for status 3. Each node has one worker, so whatever else
