@@ -49,9 +49,13 @@ impl Site {
     /// Waits until two new applications of the loop show `version`, `gain` and `target`.
     #[track_caller]
     pub(crate) fn wait_for_program(&self, loop_id: u32, version: f64, gain: f64, target: f64) {
-        let former_count = self.list_integrator_outputs(loop_id).len();
+        let get_key = |application: &Application| (application.epoch, application.period);
+        let former_key = self.list_integrator_outputs(loop_id).last().map(get_key);
         wait_until(&format!("loop {loop_id} has version {version}, gain {gain} and target {target}"), || {
-            matches!(self.list_integrator_outputs(loop_id)[former_count..], [.., before, last]
+            // After a restart of the node, the export can lack applications that it has had.
+            let outputs = self.list_integrator_outputs(loop_id);
+            let former_count = outputs.iter().rposition(|it| Some(get_key(it)) == former_key).map_or(0, |it| it + 1);
+            matches!(outputs[former_count..], [.., before, last]
                 if (last.version, last.target) == (version, target)
                     && last.integral - before.integral == gain * (last.period - before.period) as f64)
         });
