@@ -89,3 +89,41 @@ I expected the cause of the second to be a module's instances, which a worker cr
 That keeps allocation off the workers, but **showed no gain**: 14 switches missed 851 and 0 loop periods without it, and 114, 1,284, 0 and 0 with it.
 
 Not tried: spreading the checkpoints after a command over several periods, and a higher weight for polling workers.
+
+### The two causes, traced and reduced
+
+| 50 changes, default workers, 32 EPYC cores, alternating release builds | Missed of 2.7 to 2.8 million | In `set`, `deploy` and `rollback` | In replacements |
+|---|---|---|---|
+| cd37a280 | 507, 2,032, 633 | 401, 1,428, 374 | 103, 0, 6 |
+| With both changes below | 559, 374, 304 | 271, 154, 152 | 226, 106, 152 |
+
+The median is below the former range, but the ranges overlap, and replacements are worse. They also take 2.1 to 2.5 s instead of 1.5 to 1.7; I have not found out why. **The target is still missed**
+(`tests/known_issues/deadlines/live_changes.py`). The virtual CPUs waited 1 to 11 s per run for the host, which was not separated from the nodes' own stalls.
+
+**1. Polling workers run at nice -20.** A trace of the scheduler showed that a thread wakes on a worker's core although, in half of the cases, another core is idle.
+Each cell is one run of 20 changes on 16 cores of the loaded Xeon, with df59ef49 and the policies set from outside.
+
+| Workers; other threads | Preemptions over 300 us | Their ms | Missed of 1 million |
+|---|---|---|---|
+| Default | 1,477; 1,001 | 1,599; 1,061 | 3,605; 1,958 |
+| Default; `SCHED_BATCH` | 914 | 1,146 | 3,064 |
+| Nice -10 | 895; 693 | 889; 652 | 949; 654 |
+| **Nice -20** | 444; 455 | 459; 413 | 0; 169 |
+| Nice -20; `SCHED_BATCH` | 317 | 343 | 101 |
+
+Management threads and clients cause over half of what remains. The weight needs `LimitNICE`, which the units now set, or root. It is raised only if 2 cores remain, because the
+threads that accept and save a trip would otherwise get 1% of a core. Two deployments on one host do not see each other in that count. I rejected a lower priority for the other threads, which needs no privilege,
+because any other process could then delay a trip, and pinning by default, because two deployments would choose the same cores.
+
+**2. A switch takes no checkpoint of its own.** All loops must switch in one period, so the client cannot spread the work. The switch is now confirmed by the regular checkpoint, at most 16 periods later. Other
+commands keep theirs, so a `dispatch` to all loops still has that peak. With 2 pinned workers on the loaded Xeon:
+
+| Case | Before | After |
+|---|---|---|
+| 12 switches of 256 loops, missed | 398, 426 | 135, 39 |
+| 16 switches of 200 loops, missed | 0, 0, 50, 50 | 0, 193, 0, 67 |
+| The same under the profiler | 433 | 349 |
+| A worker's extra hashing around a switch, in us | 222 | 103 |
+
+So it gains only near a worker's capacity, and the checkpoint was **a smaller part of the cost than I had guessed**: the extra time in copies stayed at 215 us, and their callers were not found.
+The simulator does not charge for a state's size or for the switch itself, so `switches_of_200_loops_beside_a_liar_cost_no_deadline_and_no_checkpoint` guards this change by its count of checkpoints.

@@ -61,3 +61,24 @@ A trace shows the cause. The returning replica carries a contest through the slo
 | A, B and C | 24 | 0 | 0 | 11 | 13 |
 
 None was kept. All three together end the misses, but more rejoins are late. C also delays the repair of lost votes in every loop, and that cost was not measured.
+
+## Fewer copies: tried, and not kept
+
+Two offers suffice, so a loop can ask the third peer only for its log. These are the periods of a rejoin in simulation, for 4 shards of 8 states at 25 Mbit/s, and the case of 12 Mbit/s with 16 seeds.
+A rejoin of 53 or 83 periods had not finished when the run ended.
+
+| Version | After a pause | After a restart | 12 Mbit/s: seeds with a miss; over 50 periods |
+|---|---|---|---|
+| Unchanged | 53 | 83 | 8; 5 |
+| A window of 4, 2 or 1 loops per shard | 46 to 49, 41 to 50, 53 | 83 | 8; 5 |
+| Shards request in turn, each 4 or 8 periods | 43 to 53 | 70 to 83 | 7; 0, and 9; 11 |
+| Always two peers | 35 to 38 | 83 | 8; 0 |
+| Always two peers, and a window of 4 | 28 to 31 | 42 to 46 | 8; 0 |
+| Always two peers, and C | 37 to 48 | 83 | 4; 0 |
+| After a freeze, a loop's first request goes to two of three leading peers | 53 | 83 | 8; 0 |
+| That, and after a freeze a window of 4 | 34 to 36 | 83 | 8; 0 |
+| That, with a window of 2 or 1, or with 8 shards | 53 | 83 | |
+
+Only the fifth version repairs both cases. But it would omit a correct peer in two of three requests while another is down, and a fixed window would slow a rejoin on fast links; neither cost was measured.
+The versions that act only after a freeze pass for one window and one shard count, which is no repair. None ends the misses at 12 Mbit/s.
+The next attempt should combine two peers from the first request on with one window of bytes for all shards of a node.
