@@ -60,9 +60,9 @@ The tags prove a return only to the directly preceding trip. A still earlier one
 | After a trip that does not continue the kept one, accept only a `reset` that the node sees | Chosen. It takes one bit |
 
 Old disks always start a new epoch, and a command names its epoch. So a trip that ends within an epoch has had a `reset` after all that the node knows.
-The epoch is not saved: a node that is down for just that `reset` needs another `trip` and `reset`.
+The epoch is saved. At first it was not, and [a node that was down for just that `reset` refused the loop](bugs/missed-required-reset.md).
 
-A `restore` is ordered by the signed generation. `periods` 6 has the last one and its restore id, and a start under a later restore takes the trip in its start state.
+A `restore` is ordered by the signed generation. `periods` 6 has the last one and its restore id, and a start under a later restore replaces the kept trips by [a bound](#bounds).
 Clearing the kept trips would not do, because votes do not name the restore.
 
 ## A controller's own trip
@@ -90,3 +90,21 @@ is less than two trips behind or has seen the trips go back. Each report counts 
 The first version sent the histories in the request too. Only responses are signed, so anyone could have ended a kept trip. A request now only prompts its recipient to ask.
 
 A node that cannot reach its partner still applies the old state. Waiting for the partner would end the promise that either node can fail.
+
+## Bounds
+
+A later test found four false refusals. In three, a node took a trip that it had never applied for one that it had: the restore's, or its partner's. An applied trip rules out every state beyond the tags, and is passed on to the partner.
+Such a history is now *provisional*. It rules out the states that provably lack the trip, the first quorum replaces it, and a partner with trips of its own ignores it.
+
+The restore's trip came from the start state, which the next `apply` drops.
+
+| Option | Result |
+|---|---|
+| Keep the start states, or the trip of each, in the configuration | A new version of the descriptors, with 8 bytes or more per loop for good |
+| Clear the history if there is no start state | Admits empty disks, and forgets a trip that the node has applied under its former configuration |
+| Derive the tag from the restore id, and assume a count of 1 | Chosen. One rule for every later generation |
+| Let a refusing node take the history of a partner that is two trips further | That partner may have kept an abandoned history, and would end an open trip |
+
+The bound of a restore stays tripped if the node has stopped during a trip. Otherwise it admits any state with 3 trips or more, so the node can follow replicas that still run the former configuration until they restart.
+Likewise, a node with an empty disk follows old disks from an abandoned history that has two trips more than its partner's open one, unless the partner awaits a `reset` that it must see.
+The reports do not tell these from a healthy loop. Neither node has applied the trip in question.

@@ -8,4 +8,4 @@ An independent test of this release's changes found it. The node signalled misse
 
 **Test.** `an_actuator_node_that_has_missed_the_restore_of_a_backup_from_before_its_trips_applies_the_restored_state`.
 
-**Cost.** `periods` has version 6. A node that also misses two further trips still needs `trip` and `reset`.
+**Cost.** `periods` has version 6. A node that has stopped during a trip and also misses two further trips still needs `trip` and `reset`.

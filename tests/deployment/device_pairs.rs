@@ -4,11 +4,15 @@ use crate::real_devices::READINGS_FILE;
 use crate::trips::UNKNOWN_STATE_OUTPUT;
 use crate::virtual_hosts::HostFault;
 use crate::{NODE_NAMES, Site, wait_until};
+use quorumloop_configuration::management::{Request, send_request};
 use quorumloop_inverter::site::channel::BATTERY_ALARMS;
+use quorumloop_wire::TripHistory;
 use rustix::process::Signal;
-use serde_json::Value;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::fs;
+use std::time::Duration;
 
 const DEVICE_NAMES: [&str; 4] = ["actuator0", "actuator1", "sensor0", "sensor1"];
 
@@ -212,6 +216,71 @@ fn an_actuator_node_that_was_paused_during_two_trips_learns_the_last_from_its_ru
     site.wait_for_alarm("actuator0", "lacks an operator's trip", true);
     site.signal_nodes(&["actuator1"], Signal::CONT);
     site.wait_for_alarm("actuator1", "lacks an operator's trip", true);
+}
+
+/// Has any fields, unlike the request that the nodes send.
+#[derive(Serialize, Deserialize)]
+struct UncheckedTripRequest(Value);
+
+impl Request for UncheckedTripRequest {
+    const NAME: &'static str = "trip_report";
+    type Response = Value;
+}
+
+#[test]
+fn a_history_in_an_unsigned_request_does_not_end_a_kept_trip() {
+    let mut site = Site::start_with_pairs();
+    let configuration = site.read_configuration();
+    let fetch_history = |histories: Value| {
+        let request = UncheckedTripRequest(json!({ "has_news": true, "restore_id": 0, "histories": histories }));
+        let node = configuration.get_node_by_name("actuator0").unwrap();
+        let report = send_request(&configuration, node, &request, Duration::from_secs(30)).unwrap();
+        TripHistory::from_bits(report["histories"]["0"].as_u64().unwrap_or(0))
+    };
+    site.run_command("trip --all", 0);
+    wait_until("the kept trip", || fetch_history(json!({})).is_tripped());
+    // A quorum or the partner would otherwise bring the trip back.
+    site.stop_replicas(Signal::KILL);
+    site.stop_node("actuator1", Signal::KILL);
+    let tripped = fetch_history(json!({}));
+    let reset_bits = tripped.to_bits() & !TripHistory::new(0, true, [0, 0]).to_bits();
+    let count_outputs = || site.read_outputs().len();
+    fetch_history(json!({ "0": reset_bits }));
+    let output_count = count_outputs();
+    wait_until("10 more periods", || count_outputs() >= output_count + 10);
+    assert_eq!(fetch_history(json!({})), tripped);
+}
+
+#[test]
+fn a_node_that_returns_after_a_restore_and_a_later_change_stops_neither_node() {
+    let mut site = Site::start_with_pairs();
+    site.run_command("backup backup", 0);
+    site.run_command("trip --all", 0);
+    site.wait_for_applications();
+    site.stop_node("actuator1", Signal::TERM);
+    site.run_command("restore backup --allow-restart", 1);
+    site.stop_replicas(Signal::TERM);
+    for name in DEVICE_NAMES.into_iter().filter(|&name| name != "actuator1") {
+        site.stop_node(name, Signal::TERM);
+        site.start_real_node(name);
+    }
+    site.start_replicas();
+    site.wait_for_applications();
+    wait_until("the reset", || site.create_command("reset --all").output().unwrap().status.success());
+    let has_start_state = |site: &Site| site.read_configuration().cluster.program.find_start_state(0).is_some();
+    assert!(has_start_state(&site));
+    site.edit_configuration("loop_count = 1", "loop_count = 1\nparameters = { droop_percent = 4 }");
+    site.run_command("apply", 1);
+    assert!(!has_start_state(&site));
+
+    site.start_real_node("actuator1");
+    for name in &DEVICE_NAMES[..2] {
+        let other_name = DEVICE_NAMES[usize::from(*name == "actuator0")];
+        site.wait_for_applications();
+        site.stop_node(other_name, Signal::TERM);
+        site.wait_for_applications();
+        site.start_real_node(other_name);
+    }
 }
 
 #[test]

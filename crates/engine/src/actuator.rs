@@ -68,6 +68,7 @@ pub fn create_actuator_workers(
                 actuator: Actuator::new(&cluster.settings, clock)
                     .with_saved_period(saved_period)
                     .with_saved_trips(trips.get_history())
+                    .with_tripped_epoch(trips.find_tripped_epoch())
                     .with_classifier(classifier.clone()),
                 device,
                 held,

@@ -3,10 +3,10 @@
 use quorumloop_controller::Program;
 use quorumloop_controller::commands::CommandState;
 use quorumloop_protocol::{Actuator, SetpointClassifier, SetpointKind};
-use quorumloop_wire::{CommandHistory, TripHistory, decode_floats};
+use quorumloop_wire::{CommandHistory, Epoch, TripHistory, decode_floats};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 
 /// `command_bytes` is the command part of a loop's state.
 #[inline]
@@ -45,6 +45,8 @@ pub(crate) fn create_classifier(program: &Program) -> Option<SetpointClassifier>
 #[derive(Default)]
 pub struct AppliedTrips {
     bits: AtomicU64,
+    /// 0 stands for `None`. It is stored before `bits`, so it is never older than those.
+    tripped_epoch: AtomicI64,
     is_refusing: AtomicBool,
     /// The last report of the site's other actuator node.
     partner_bits: AtomicU64,
@@ -55,11 +57,18 @@ impl AppliedTrips {
     /// See [`Actuator::get_trips`].
     #[inline]
     pub fn get_history(&self) -> TripHistory {
-        TripHistory::from_bits(self.bits.load(Relaxed))
+        TripHistory::from_bits(self.bits.load(Acquire))
+    }
+
+    /// See [`Actuator::find_tripped_epoch`].
+    #[inline]
+    pub fn find_tripped_epoch(&self) -> Option<Epoch> {
+        Some(self.tripped_epoch.load(Relaxed)).filter(|&epoch| epoch != 0)
     }
 
     /// Call it with what an earlier process has saved, before the workers are created.
-    pub fn restore_history(&self, history: TripHistory) {
+    pub fn restore_history(&self, history: TripHistory, tripped_epoch: Option<Epoch>) {
+        self.tripped_epoch.store(tripped_epoch.unwrap_or(0), Relaxed);
         self.bits.store(history.to_bits(), Relaxed);
     }
 
@@ -91,6 +100,10 @@ impl AppliedTrips {
         if is_refusing != self.is_refusing() {
             self.is_refusing.store(is_refusing, Relaxed);
         }
-        history != self.get_history() && self.bits.swap(history.to_bits(), Relaxed) != history.to_bits()
+        let tripped_epoch = actuator.find_tripped_epoch();
+        if tripped_epoch != self.find_tripped_epoch() {
+            self.tripped_epoch.store(tripped_epoch.unwrap_or(0), Relaxed);
+        }
+        history != self.get_history() && self.bits.swap(history.to_bits(), Release) != history.to_bits()
     }
 }

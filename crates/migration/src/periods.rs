@@ -1,7 +1,7 @@
 //! The entries of the file `periods` in its versions 1 to 3. The README of the crate `node` has the formats.
 
 use quorumloop_engine::{CHECKPOINT_PERIODS, Layout, START_TIME_MAX, Sites, TimelineEntry};
-use quorumloop_wire::{DecodeError, LoopId, Reader, Time, TripHistory};
+use quorumloop_wire::{DecodeError, Epoch, LoopId, Reader, Time, TripHistory};
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
@@ -30,6 +30,8 @@ pub struct PeriodsCopy {
     pub trips: BTreeMap<LoopId, TripHistory>,
     /// The latest generation under which an actuator node has run, and its restore id. Absent before version 6.
     pub restore: Option<(u32, u64)>,
+    /// For each loop that awaits a `reset`, the epoch of its last tripped quorum. Empty before version 6.
+    pub tripped_epochs: BTreeMap<LoopId, Epoch>,
 }
 
 /// Decodes what follows the cluster id in a copy of `version`.

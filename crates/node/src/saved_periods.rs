@@ -2,11 +2,9 @@
 //! refuses the periods in it, and the states that lack its trips. The crate's README has the format.
 
 use crate::{read_system_clock, write_atomically};
-use quorumloop_engine::{
-    CHECKPOINT_PERIODS, Cluster, Layout, Node, SavedTimeline, Shard, TimelineEntry, read_trip_history,
-};
+use quorumloop_engine::{AppliedTrips, CHECKPOINT_PERIODS, Cluster, Layout, Node, SavedTimeline, Shard, TimelineEntry};
 use quorumloop_migration::{PeriodsContext, PeriodsCopy, read_periods};
-use quorumloop_wire::{ClusterId, DecodeError, LoopId, Period, Reader, Time, TripHistory};
+use quorumloop_wire::{ClusterId, DecodeError, Epoch, LoopId, Period, Reader, Time, TripHistory};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
@@ -38,6 +36,8 @@ pub struct SavedPeriods {
     trips: BTreeMap<LoopId, TripHistory>,
     /// The latest generation under which an actuator node has run, and its restore id.
     restore: Option<(u32, u64)>,
+    /// For each loop that awaits a `reset`, the epoch of its last tripped quorum.
+    tripped_epochs: BTreeMap<LoopId, Epoch>,
 }
 
 /// Returns a hash that differs between boots of the host, and so identifies the origin of the monotonic clock; 0 if it is unknown.
@@ -78,7 +78,7 @@ impl SavedPeriods {
                 .take_if(|offset| boot_id == 0 || boot_id != copy.boot_id || offset.unsigned_abs() >= TIME_MAX as u64);
             (0..TIME_MAX).contains(&entry.time)
         });
-        Self { entries: copy.entries, trips: copy.trips, restore: copy.restore }
+        Self { entries: copy.entries, trips: copy.trips, restore: copy.restore, tripped_epochs: copy.tripped_epochs }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -162,6 +162,11 @@ impl SavedPeriods {
         } else {
             bytes.push(0);
         }
+        bytes.extend((self.tripped_epochs.len() as u32).to_le_bytes());
+        for (loop_id, epoch) in &self.tripped_epochs {
+            bytes.extend(loop_id.to_le_bytes());
+            bytes.extend(epoch.to_le_bytes());
+        }
         bytes.resize(bytes.len().next_multiple_of(BLOCK_SIZE), 0);
         let checksum = xxh3_64(&bytes[8..]);
         bytes[..8].copy_from_slice(&checksum.to_le_bytes());
@@ -199,6 +204,9 @@ fn decode_copy(
     if version > TRIP_VERSION && reader.read_array()? == [1] {
         copy.restore = Some((reader.read_u32()?, read_word(reader)?));
     }
+    for _ in 0..if version > TRIP_VERSION { reader.read_u32()? } else { 0 } {
+        copy.tripped_epochs.insert(reader.read_u32()?, read_word(reader)? as Epoch);
+    }
     Ok(Some(copy))
 }
 
@@ -228,14 +236,16 @@ impl AppliedPeriods {
             Some((shard.id, SavedTimeline { period, ..Default::default() }))
         };
         node.saved_timelines = BTreeMap::from_iter(node.get_shards().filter_map(find_timeline)).into();
-        let ((generation, restore_id), program) = (get_restore(&node.cluster), &node.cluster.program);
-        let is_restored = saved.restore.is_some_and(|saved| saved.0 < generation && saved.1 != restore_id);
+        let (generation, restore_id) = get_restore(&node.cluster);
+        let is_restored =
+            restore_id != 0 && saved.restore.is_some_and(|saved| saved.0 < generation && saved.1 != restore_id);
         for (loop_id, trips) in node.list_applied_trips() {
             // The operator has signed the restore after the saved trips, so the restored state need not have those.
-            let (history, start_state) = (saved.get_trips(loop_id), program.find_start_state(loop_id));
-            let restored =
-                start_state.filter(|_| is_restored).map(|it| read_trip_history(program.get_command_bytes(it)));
-            trips.restore_history(restored.map_or(history, |restored| history.add_restore(restored)));
+            // A loop that the file lacks may have been added since, and then has not had the restore's trip.
+            let has_restore_trip = is_restored && (saved.trips.contains_key(&loop_id) || saved.has_loop(loop_id));
+            let history = saved.get_trips(loop_id);
+            let history = if has_restore_trip { history.add_restore(restore_id) } else { history };
+            trips.restore_history(history, saved.tripped_epochs.get(&loop_id).copied());
         }
         Self { saved, writer: PeriodWriter::new(SavedPeriods::get_path(data_directory), node.cluster.id) }
     }
@@ -258,6 +268,8 @@ impl AppliedPeriods {
             Some(saved_entry.cloned().unwrap_or(TimelineEntry { loops, time, shift: 0, offset }))
         });
         periods.trips.extend(self.list_unsaved_trips(node));
+        let find_epoch = |(loop_id, trips): (_, &AppliedTrips)| Some((loop_id, trips.find_tripped_epoch()?));
+        periods.tripped_epochs = node.list_applied_trips().filter_map(find_epoch).collect();
         periods.restore = periods.restore.max(Some(get_restore(&node.cluster)));
         if node.cluster.generation > 0 {
             periods.retain_loops(&node.cluster);
@@ -319,7 +331,8 @@ mod tests {
 
     fn create_periods(shard_count: LoopId, time: Time) -> SavedPeriods {
         let entries = (0..shard_count).map(|index| create_entry(2 * index..2 * index + 2, time)).collect();
-        SavedPeriods { entries, trips: [(1, TripHistory::new(3, true, [8, 9]))].into(), restore: Some((2, 77)) }
+        let trips = [(1, TripHistory::new(3, true, [8, 9]))].into();
+        SavedPeriods { entries, trips, restore: Some((2, 77)), tripped_epochs: [(1, 6000)].into() }
     }
 
     fn call_with_context<Output>(function: impl FnOnce(&PeriodsContext) -> Output) -> Output {

@@ -74,6 +74,13 @@ impl Actuator {
         self
     }
 
+    /// Takes the last [`Self::find_tripped_epoch`] of an earlier process.
+    #[must_use]
+    pub fn with_tripped_epoch(mut self, epoch: Option<Epoch>) -> Self {
+        self.guard.tripped_epoch = epoch;
+        self
+    }
+
     /// `classifier` must be present if the controller has trips.
     #[must_use]
     pub fn with_classifier(mut self, classifier: Option<SetpointClassifier>) -> Self {
@@ -173,6 +180,12 @@ impl Actuator {
     #[inline]
     pub fn get_trips(&self) -> TripHistory {
         self.guard.kept
+    }
+
+    /// While [`Self::get_trips`] requires a `reset`, returns the epoch in which an untripped quorum proves one.
+    #[inline]
+    pub fn find_tripped_epoch(&self) -> Option<Epoch> {
+        self.guard.tripped_epoch.filter(|_| self.guard.kept.requires_reset())
     }
 
     /// Returns the last period whose quorum lacked that trip, unless a later one has had it.

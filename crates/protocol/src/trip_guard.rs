@@ -42,7 +42,7 @@ pub(crate) struct TripGuard {
     /// Present if the controller has trips.
     pub classifier: Option<SetpointClassifier>,
     /// Of the last tripped quorum.
-    tripped_epoch: Option<Epoch>,
+    pub tripped_epoch: Option<Epoch>,
     start_phase: StartPhase,
 }
 

@@ -1,6 +1,8 @@
 //! What a vote says about the operator's trips in the state that has produced it.
 
-const COUNT_MAX: u32 = (1 << 29) - 1;
+const COUNT_MAX: u32 = (1 << 28) - 1;
+/// The actuator has applied nothing of this history, which is only a bound for the states that it may apply. No vote has it.
+const IS_PROVISIONAL: u64 = 1 << 28;
 /// With [`REQUIRES_RESET`]: the actuator has seen the trips go back, so the count orders nothing.
 const HAS_FORKED: u64 = 1 << 29;
 /// See [`TripHistory::require_reset`]. No vote has it.
@@ -71,8 +73,14 @@ impl TripHistory {
         Self(self.0 & !(REQUIRES_RESET | HAS_FORKED))
     }
 
-    fn requires_reset(self) -> bool {
+    /// See [`Self::require_reset`].
+    #[inline]
+    pub fn requires_reset(self) -> bool {
         self.0 & REQUIRES_RESET != 0
+    }
+
+    fn is_provisional(self) -> bool {
+        self.0 & IS_PROVISIONAL != 0
     }
 
     fn add_flags_of(self, other: Self) -> Self {
@@ -109,6 +117,16 @@ impl TripHistory {
     /// Returns the history to keep once the other actuator node of the site has reported `partner` as its own.
     #[must_use]
     pub fn add_partner_history(self, partner: Self) -> Self {
+        // The partner may have stopped during that trip. A node that had kept its file would ignore it two trips later too.
+        if self == Self::default() && (partner.is_tripped() || partner.is_provisional()) && !partner.requires_reset() {
+            return Self(partner.0 & !IS_TRIPPED | IS_PROVISIONAL);
+        }
+        if partner.is_provisional() {
+            return self;
+        }
+        if self.is_provisional() && partner.has_last_trip(self) {
+            return partner.add_flags_of(self);
+        }
         let is_reset_of_own_trip = self.0 ^ partner.0 == IS_TRIPPED && self.is_tripped() && !self.requires_reset();
         if is_reset_of_own_trip || partner.extends_history(self) {
             return partner.add_flags_of(self);
@@ -122,12 +140,19 @@ impl TripHistory {
         if self.is_tripped() { self.require_reset() } else { self.add_agreed_trip(partner) }
     }
 
-    /// Returns the history to keep once the node's configuration shows a new `restore`, whose trip has the history `restored`.
+    /// Returns the tag of the trip with which the `restore` with this id starts each loop.
+    pub fn derive_restore_tag(restore_id: u64) -> u16 {
+        (restore_id as u16).max(1)
+    }
+
+    /// Returns the history to keep once the node's configuration shows a new `restore_id`.
     #[must_use]
-    pub fn add_restore(self, restored: Self) -> Self {
+    pub fn add_restore(self, restore_id: u64) -> Self {
+        // The configuration does not keep the count of the restore's trip, so this has the lowest possible one.
+        let has_open_trip = self.is_tripped() || self.requires_reset();
+        let restored = Self::new(1, has_open_trip, [Self::derive_restore_tag(restore_id), 0]);
         // The node may have applied that trip under its former configuration.
-        let is_related = self.has_tag_of(restored) || restored.extends_history(self) && !self.requires_reset();
-        if is_related { self } else { restored }
+        if self.has_tag_of(restored) { self } else { Self(restored.0 | IS_PROVISIONAL) }
     }
 
     /// True if this history has a further trip, and its tags prove that it continues `earlier`. A higher count alone can be that of

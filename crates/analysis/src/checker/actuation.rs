@@ -21,8 +21,8 @@ pub struct Actuation {
     pub is_latch_known: bool,
     /// The next miss has a [`quorumloop_engine::Record::Latched`].
     pub has_recorded_latch: bool,
-    /// Those of the next miss's [`quorumloop_engine::Record::TripMissing`].
-    pub missing_trips: Option<TripHistory>,
+    /// The `trips` and `assumes_trip` of the next miss's [`quorumloop_engine::Record::TripMissing`].
+    pub missing_trips: Option<(TripHistory, bool)>,
     /// By replica: those of its last vote.
     voted_trips: [Option<TripHistory>; REPLICA_COUNT],
     /// The recent votes that the actuator may refuse, with their setpoints.
@@ -95,11 +95,10 @@ impl Actuation {
             self.held.note_misses(i64::MAX);
         }
         let (quorum, all_replicas) = (context.cluster.settings.get_vote_quorum(), ReplicaSet::from_predicate(|_| true));
-        if let Some(applied) = self.missing_trips.take()
+        if let Some((applied, assumes_trip)) = self.missing_trips.take()
             && self.voted_trips.iter().flatten().filter(|trips| !trips.may_follow(applied)).count() >= quorum
         {
-            // In earlier recordings, a new process keeps the unknown-state setpoints.
-            if !decode_floats(setpoints).eq(self.held.get_values().iter().copied()) {
+            if assumes_trip {
                 self.held.assume_trip();
             }
             return true;

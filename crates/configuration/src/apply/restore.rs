@@ -15,7 +15,7 @@ use quorumloop_controller::commands::{CommandState, ProgramReference};
 use quorumloop_controller::{ConversionError, LoopTime, Program, Retention};
 use quorumloop_engine::{Layout, Predecessor, Sites};
 use quorumloop_node::draw_random_bytes;
-use quorumloop_wire::{Certificate, Checkpoint, ClusterId, LoopId, PublicKey, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{Certificate, Checkpoint, ClusterId, LoopId, PublicKey, TripHistory, WEAK_QUORUM_SIZE};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
@@ -159,7 +159,7 @@ pub fn insert_backup(
                 has_had_command: true,
                 trip_count: trip_count.saturating_add(1),
                 // An actuator node that misses the restore's trip must find the last one that it has applied.
-                trip_tags: [(draw_nonzero_number()? as u16).max(1), trip_tags[0]],
+                trip_tags: [TripHistory::derive_restore_tag(restore_id), trip_tags[0]],
                 last_sequence,
                 first_version: draw_nonzero_number()?,
                 program: reference,

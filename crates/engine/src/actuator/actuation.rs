@@ -141,7 +141,8 @@ impl Actuation {
         let setpoints = &self.setpoint_bytes;
         visit.update_block_time();
         if lacks_trip {
-            visit.block.push_record(&Record::TripMissing { loop_id, trips: state.actuator.get_trips() });
+            let trips = state.actuator.get_trips();
+            visit.block.push_record(&Record::TripMissing { loop_id, trips, assumes_trip: true });
         }
         if was_latched {
             visit.block.push_record(&Record::Latched { loop_id });

@@ -68,6 +68,8 @@ pub enum Record<'a> {
     TripMissing {
         loop_id: LoopId,
         trips: TripHistory,
+        /// A new process then holds the trip setpoints. False only in earlier recordings, where it keeps the unknown-state ones.
+        assumes_trip: bool,
     },
     /// A replica signed the trip setpoints for a decided slot before it had executed that.
     TripOutput {

@@ -119,9 +119,10 @@ impl<'a> Block<'a> {
                 period: reader.read_number("period")?,
                 lateness: reader.read_number("lateness")?,
             },
-            51 => Record::TripMissing {
+            record_type @ (51 | 53) => Record::TripMissing {
                 loop_id: reader.read_u32()?,
                 trips: quorumloop_wire::TripHistory::from_bits(u64::from_le_bytes(reader.read_array()?)),
+                assumes_trip: record_type == 53,
             },
             52 => Record::TripOutput {
                 loop_id: reader.read_u32()?,

@@ -133,8 +133,9 @@ impl BlockWriter {
             Record::LateOutput { loop_id, period, lateness } => {
                 self.put([50]).put(loop_id.to_le_bytes()).put(period.to_le_bytes()).put(lateness.to_le_bytes())
             }
-            Record::TripMissing { loop_id, trips } => {
-                self.put([51]).put(loop_id.to_le_bytes()).put(trips.to_bits().to_le_bytes())
+            Record::TripMissing { loop_id, trips, assumes_trip } => {
+                let record_type = if assumes_trip { 53 } else { 51 };
+                self.put([record_type]).put(loop_id.to_le_bytes()).put(trips.to_bits().to_le_bytes())
             }
             Record::TripOutput { loop_id, epoch, period } => {
                 self.put([52]).put(loop_id.to_le_bytes()).put(epoch.to_le_bytes()).put(period.to_le_bytes())

@@ -21,8 +21,8 @@ impl State {
 struct ActuatorNode {
     actuator: Actuator,
     is_connected: bool,
-    /// The restore in its configuration.
-    restored: Option<TripHistory>,
+    /// Of its configuration.
+    restore_id: u64,
     partner_history: TripHistory,
     /// It has applied a new trip, and the operator has ended none since.
     has_open_trip: bool,
@@ -34,7 +34,7 @@ struct Site {
     epoch: Epoch,
     period: Period,
     last_tag: u16,
-    restored: Option<TripHistory>,
+    restore_id: u64,
     /// The replicas run the operator's last trip, and no snapshot of it.
     has_new_trip: bool,
     nodes: [ActuatorNode; 2],
@@ -45,12 +45,12 @@ impl Site {
         let nodes = [(); _].map(|()| ActuatorNode {
             actuator: Actuator::new(&create_settings(), create_clock(1000, 0)),
             is_connected: true,
-            restored: None,
+            restore_id: 0,
             partner_history: TripHistory::default(),
             has_open_trip: false,
         });
         let state = State::default();
-        Self { seed, state, epoch: 1, period: 1010, last_tag: 0, restored: None, has_new_trip: false, nodes }
+        Self { seed, state, epoch: 1, period: 1010, last_tag: 0, restore_id: 0, has_new_trip: false, nodes }
     }
 
     fn trip_loop(&mut self) {
@@ -74,7 +74,7 @@ impl Site {
     fn restore_backup(&mut self, state: State) {
         self.load_disks(state);
         self.trip_loop();
-        self.restored = Some(self.state.get_history());
+        self.restore_id = self.last_tag.into();
         (0..2).filter(|&index| self.nodes[index].is_connected).collect::<Vec<_>>().into_iter().for_each(|index| {
             self.restart_node(index);
         });
@@ -82,15 +82,39 @@ impl Site {
 
     fn restart_node(&mut self, index: usize) {
         let node = &mut self.nodes[index];
-        let (saved, is_restored) = (node.actuator.get_trips(), node.restored != self.restored);
-        let trips = self.restored.filter(|_| is_restored).map_or(saved, |restored| saved.add_restore(restored));
-        node.actuator = Actuator::new(&create_settings(), create_clock(self.period, 0)).with_saved_trips(trips);
-        (node.is_connected, node.restored, node.partner_history) = (true, self.restored, TripHistory::default());
+        let (saved, is_restored) = (node.actuator.get_trips(), node.restore_id != self.restore_id);
+        node.actuator = Actuator::new(&create_settings(), create_clock(self.period, 0))
+            .with_saved_trips(if is_restored { saved.add_restore(self.restore_id) } else { saved })
+            .with_tripped_epoch(node.actuator.find_tripped_epoch());
+        (node.is_connected, node.restore_id, node.partner_history) = (true, self.restore_id, TripHistory::default());
+    }
+
+    fn restart_with_empty_disk(&mut self, index: usize) {
+        self.nodes[index].actuator = Actuator::new(&create_settings(), create_clock(self.period, 0));
+        (self.nodes[index].restore_id, self.nodes[index].has_open_trip) = (self.restore_id, false);
+        self.restart_node(index);
+    }
+
+    /// Runs a period after each trip and each reset.
+    fn trip_and_reset(&mut self, trip_count: usize) {
+        for change_loop in [Site::trip_loop, Site::reset_loop].repeat(trip_count) {
+            change_loop(self);
+            self.run_period();
+        }
+    }
+
+    /// Disconnects node 1 during a trip, which is then reset.
+    fn stop_node_in_trip(&mut self) {
+        self.trip_loop();
+        self.run_period();
+        self.nodes[1].is_connected = false;
+        self.reset_loop();
+        self.run_period();
     }
 
     fn exchange_trips(&mut self) {
         let histories = [1, 0].map(|index| self.nodes[index].actuator.get_trips());
-        if self.nodes[0].restored == self.nodes[1].restored {
+        if self.nodes[0].restore_id == self.nodes[1].restore_id {
             for (node, history) in self.nodes.iter_mut().zip(histories) {
                 if std::mem::replace(&mut node.partner_history, history) != history {
                     node.actuator.add_partner_trips(history);
@@ -171,6 +195,111 @@ fn no_outage_of_one_node_stops_its_partner_and_the_partner_tells_it_the_open_tri
             site.run_period();
         }
     }
+}
+
+#[test]
+fn a_node_refuses_a_healthy_loop_only_if_it_has_stopped_during_a_trip_and_missed_two_more() {
+    let mut return_count = 0;
+    for seed in 0..10_000 {
+        let (mut generator, mut site) = (fastrand::Rng::with_seed(seed), Site::new(seed));
+        let mut snapshots = vec![State::default()];
+        // Of node 1, since its last application.
+        let (mut has_stopped_in_trip, mut missed_trip_count) = (false, 0);
+        for _ in 0..40 {
+            let last_tag = site.last_tag;
+            match generator.u8(..14) {
+                0..3 => site.trip_loop(),
+                3..6 => site.reset_loop(),
+                6 => site.load_disks(site.state),
+                7 => site.restore_backup(snapshots[generator.usize(..snapshots.len())]),
+                8 | 9 => site.nodes[1].is_connected = false,
+                10 => site.restart_node(generator.usize(..2)),
+                11 => site.restart_with_empty_disk(0),
+                _ => {
+                    site.exchange_trips();
+                    // A node that only reaches its partner learns the trip from that.
+                    has_stopped_in_trip |= site.state.is_tripped;
+                }
+            }
+            snapshots.push(site.state);
+            missed_trip_count += site.last_tag - last_tag;
+            if has_stopped_in_trip && missed_trip_count >= 2 {
+                break;
+            }
+            assert_eq!(site.run_period(), [true, site.nodes[1].is_connected], "seed={seed}");
+            if site.nodes[1].is_connected {
+                return_count += usize::from(missed_trip_count >= 2);
+                (has_stopped_in_trip, missed_trip_count) = (site.state.is_tripped, 0);
+            }
+        }
+    }
+    assert!(return_count > 500, "return_count is {return_count}");
+}
+
+#[test]
+fn a_node_that_has_missed_a_restore_of_any_backup_follows_the_restored_loop() {
+    for (earlier_trip_count, abandoned_trip_count) in (0..4).flat_map(|count| (0..4).map(move |it| (count, it))) {
+        for (is_stopped_in_trip, later_trip_count) in [(true, 0), (true, 1), (false, 0), (false, 2), (false, 3)] {
+            let mut site = Site::new(0);
+            site.trip_and_reset(earlier_trip_count);
+            let backup = site.state;
+            site.trip_and_reset(abandoned_trip_count);
+            if is_stopped_in_trip {
+                site.stop_node_in_trip();
+            }
+            site.nodes[1].is_connected = false;
+            site.restore_backup(backup);
+            site.run_period();
+            site.reset_loop();
+            site.trip_and_reset(later_trip_count);
+            site.restart_node(1);
+            let case = (earlier_trip_count, abandoned_trip_count, is_stopped_in_trip, later_trip_count);
+            assert_eq!(site.run_period(), [true; 2], "case={case:?}");
+        }
+    }
+}
+
+#[test]
+fn a_node_with_an_empty_disk_is_stopped_by_its_partners_trip_only_until_two_more_have_followed() {
+    for earlier_trip_count in 0..3 {
+        let mut site = Site::new(0);
+        site.trip_and_reset(earlier_trip_count);
+        let earlier_state = site.state;
+        site.stop_node_in_trip();
+        site.trip_and_reset(2);
+        site.restart_node(1);
+        assert_eq!(site.run_period(), [true, false]);
+        site.restart_with_empty_disk(0);
+        for (state, expected) in [(earlier_state, [false; 2]), (site.state, [true, false])] {
+            (0..2).for_each(|_| site.exchange_trips());
+            site.load_disks(state);
+            assert_eq!(site.run_period(), expected, "earlier_trip_count={earlier_trip_count}");
+        }
+    }
+}
+
+/// Node 1 stops during a trip, runs during the second one after that, and misses its reset.
+fn miss_required_reset() -> Site {
+    let mut site = Site::new(0);
+    site.stop_node_in_trip();
+    site.trip_and_reset(1);
+    site.restart_node(1);
+    site.stop_node_in_trip();
+    site.restart_node(1);
+    site
+}
+
+#[test]
+fn a_reset_in_the_epoch_of_its_trip_counts_although_the_node_has_missed_it() {
+    assert_eq!(miss_required_reset().run_period(), [true; 2]);
+}
+
+#[test]
+#[should_panic(expected = "a healthy loop is refused")]
+fn known_issue_a_node_that_has_missed_a_required_reset_and_a_new_epoch_applies_the_loop() {
+    let mut site = miss_required_reset();
+    site.load_disks(site.state);
+    assert!(site.run_period()[1], "a healthy loop is refused");
 }
 
 #[test]

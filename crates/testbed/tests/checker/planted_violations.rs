@@ -5,7 +5,7 @@ use quorumloop_analysis::report::Check::*;
 use quorumloop_engine::{Clock, Decision, Record};
 use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_scenario::{ACTUATOR_NODE, get_replica_node};
-use quorumloop_wire::{Certificate, Checkpoint, ReplicaSet};
+use quorumloop_wire::{Certificate, Checkpoint, ReplicaSet, TripHistory};
 use std::sync::LazyLock;
 
 /// The period in which most violations are planted.
@@ -334,4 +334,20 @@ fn promise_5_allows_a_stall_beside_a_liar_and_a_restart_only_with_inconsistent_s
     let trace = trace.edit_manifest(|manifest| manifest.scenario = format_scenario(700, 1, &faults));
     assert_eq!(trace.expect_clean().alarms.stalled_loops, [0]);
     trace.remove_records(|_, record| matches!(record, Record::Stalled { .. })).expect_violations(&[StallAlarm]);
+}
+
+#[test]
+fn a_new_process_that_refuses_a_state_must_hold_the_trip_setpoints() {
+    let trace = simulate_clean(200, &["at_ms = 50, kind = 'restart', node = 'actuators'"]);
+    let [earlier_trace, present_trace] = [false, true].map(|assumes_trip| {
+        trace.rewrite_records(|_, record, writer| {
+            if let Record::Missed { loop_id, .. } = record {
+                let trips = TripHistory::new(1, true, [7, 0]);
+                writer.push_record(&Record::TripMissing { loop_id, trips, assumes_trip });
+            }
+            writer.push_record(&record);
+        })
+    });
+    earlier_trace.expect_clean();
+    present_trace.expect_violations(&[SafeDefault]);
 }

@@ -37,9 +37,9 @@ impl ShardChecker {
                 let index = self.create_loop_indexer(visit)(loop_id)?;
                 self.loops[index].get_actuation(visit.role).has_recorded_latch = true;
             }
-            Record::TripMissing { loop_id, trips } => {
+            Record::TripMissing { loop_id, trips, assumes_trip } => {
                 let index = self.create_loop_indexer(visit)(loop_id)?;
-                self.loops[index].get_actuation(visit.role).missing_trips = Some(trips);
+                self.loops[index].get_actuation(visit.role).missing_trips = Some((trips, assumes_trip));
             }
             _ => bail!("an actuator node cannot record {record:?}"),
         }
