@@ -62,12 +62,26 @@ The wait, the exemption and the later cutoff each let a liar keep all decisions 
 | Require a busy worker | Not enough: 200 loops make any worker busy |
 | A waiting loop adopts no expired period from a single peer | Rejected on paper. The liar sends its observation just before the tick instead, and a replica that reads a correct peer's late would need a ballot |
 | A hard earliest period that contests the slot only on a conflict | Rejected on paper. A slow replica decides a period after its peers, so each slot would be contested |
-| **A finite exemption, which returns only if the usual rules fail too** | Chosen. Without its strict phase, the mixed load missed 13, 16 and 29%, so no cost shows |
+| **A finite exemption, which returns only if the usual rules fail too** | Chosen. Without its strict phase, the mixed load missed 13, 16 and 29%, so no cost shows there |
 
 The usual rules bound a liar's misses. If 8 decisions in a row are late under them, the cause is not the liar alone. With 2 exempt decisions instead of 4, the worst of 1,000 schedules had 9 misses instead of 10.
 
 The first version exempted only the wait and the skipping. The swarm then found schedules with 171 and 251 misses, through the later cutoff: a frame that arrives between the two cutoffs leaves the
 observation complete, so the rule against a silent source did not apply.
+
+Independent tests then found two lasting overloads that had become worse. These are one or two simulations of 100 periods on one worker, in percent missed:
+
+| Rules | 400 loops in 4 shards, on a host 1.8 times slower | 200 loops whose steps take 7 us longer |
+|---|---|---|
+| df59ef49 | 40 | 31 |
+| Those above | 78 | 71 |
+| With a drain per shard again | 64 | 48 |
+| Without the strict phase | 39 | 71 |
+| A loop with a step left at the tick waits | 77 | 57 |
+| **That, and a saturated worker counts no late decision** | 37 | 58 |
+
+So the strict phase does have a cost: it splits the loops of a starved shard over many periods. A liar that can saturate a worker sustains an overload under any rules, so saturation is evidence enough.
+The second load stays worse than before. The former order of the steps kept the first loops timely by starving the last ones, for up to 222 periods in a heavier load.
 
 What a liar can still do with each rule:
 
@@ -83,7 +97,7 @@ What a liar can still do with each rule:
 ## What failed
 
 - **A `FETCH` only a period after the last vote, whenever over 32 loops of a busy worker are undecided.** The first table was measured with that form. It [cost a deadline per lost datagram](bugs/timing-1-lost-datagram.md).
-  The timer now follows the time that decisions take, and the full period applies only to late loops of a lasting overload.
+  The timer now follows the time that decisions take, which gave 12 to 14% in a mixed load of 450 loops on a shared Xeon machine, as the first form did. The full period applies only to late loops of a lasting overload.
 - **Shedding a fixed quarter or eighth of the loops in turn.** In a simulated lasting overload, the misses fell only from 62% to 51% and 55%. On processes the runs did not end in 8 s. No controller for it was built.
 - **Rotating the first loop of the steps with the period.** The simulated misses rose from 62% to 64%, and 2,600 loops missed 0.9, 3.5 and 8.1%.
 - **Answering a request for the last decision without the next slot.** A replica that resumes after 30 periods needs those readings, and missed 18 further periods. Only votes that have just been sent are left out.
@@ -99,8 +113,8 @@ The tests that used the optimistic costs now use the measured ones. The key stay
 
 | Test | With the measured costs |
 |---|---|
-| Two of the checker, one of several devices, two of slow ballots, a flood beside a timely vote, 9 of 12 loaded large shards, and 5 of 6 first seeds of the large families | Pass |
-| Ballots in 128 or 129 loops, or in 200 on slow links, beside a liar or a flood; a liar just below a flood | Miss 0.04 to 7%. They are expected failures |
+| Two of the checker, one of several devices, two of slow ballots, a flood beside a timely vote, 4 of 12 loaded large shards, and 5 of 6 first seeds of the large families | Pass |
+| Ballots in 128 or 129 loops, or in 200 on slow links, beside a liar or a flood; a liar just below a flood | Miss 0.04 to 10%. They are expected failures |
 | The excess of a liar | Idle time suffices for 64 loops instead of 128. With 96, only the liar's input is discarded |
 | A stalled alternative; replayed messages | Their seeds meet the trigger only with the optimistic costs, so they run with both. One seed of the first misses 2 deadlines with the measured ones, which is an expected failure |
 | Hops of 850 us | Ballot 0 alone misses a deadline, so that expected failure uses 830 us |

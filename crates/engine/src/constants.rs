@@ -21,6 +21,10 @@ pub const BACKGROUND_SHARE_DIVISOR: Time = 4;
 pub const BUSY_SHARE_DIVISOR: Time = 4;
 /// It stays busy for this long, which covers its idle periods while it waits for a slower peer.
 pub const BUSY_PERIODS: Period = 32;
+/// A worker is saturated if urgent work has left it less than a period divided by this, in one of the last [`SATURATED_PERIODS`].
+pub const SATURATED_IDLE_DIVISOR: Time = 8;
+/// They span the periods that the late loops of an overload skip.
+pub const SATURATED_PERIODS: Period = 3;
 /// On a busy worker, a late shard counts as this many more loops for the others, because it needs system calls and signatures of
 /// its own. A higher value would let fewer stalled loops hold back a late one.
 pub const SHARD_OVERHEAD_LOOP_COUNT: usize = 8;

@@ -1,6 +1,6 @@
 //! Whether a worker has had much work lately. If not, its late loops wait for a peer or the network, and shedding load would not help.
 
-use crate::constants::{BUSY_PERIODS, BUSY_SHARE_DIVISOR};
+use crate::constants::{BUSY_PERIODS, BUSY_SHARE_DIVISOR, SATURATED_IDLE_DIVISOR, SATURATED_PERIODS};
 use quorumloop_wire::Time;
 
 /// Times are monotonic.
@@ -9,6 +9,7 @@ pub struct WorkMeter {
     interval_ends_at: Time,
     duration: Time,
     busy_until: Time,
+    saturated_until: Time,
 }
 
 impl WorkMeter {
@@ -22,6 +23,14 @@ impl WorkMeter {
         if self.duration > period_ns / BUSY_SHARE_DIVISOR {
             self.busy_until = now + BUSY_PERIODS * period_ns;
         }
+        if self.duration > period_ns - period_ns / SATURATED_IDLE_DIVISOR {
+            self.saturated_until = now + SATURATED_PERIODS * period_ns;
+        }
+    }
+
+    #[inline]
+    pub fn is_saturated(&self, now: Time) -> bool {
+        now < self.saturated_until
     }
 
     #[inline]
@@ -42,5 +51,15 @@ mod tests {
         meter.add_work(1, 2600, 1000);
         let expires_at = 2600 + BUSY_PERIODS * 1000;
         assert_eq!([expires_at - 1, expires_at].map(|now| meter.is_busy(now)), [true, false]);
+    }
+
+    #[test]
+    fn a_worker_is_saturated_briefly_after_over_seven_eighths_of_one_period() {
+        let mut meter = WorkMeter::default();
+        meter.add_work(875, 1000, 1000);
+        assert!(!meter.is_saturated(1000));
+        meter.add_work(1, 1900, 1000);
+        let expires_at = 1900 + SATURATED_PERIODS * 1000;
+        assert_eq!([expires_at - 1, expires_at].map(|now| meter.is_saturated(now)), [true, false]);
     }
 }

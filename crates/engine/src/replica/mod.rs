@@ -162,6 +162,7 @@ impl ReplicaService {
         self.unfinished_lane = None;
         self.suspended_steps.offer_steps();
         let WorkerContext { pool, inbox, assignment, work_meter, .. } = context;
+        self.visit.is_worker_saturated = work_meter.is_saturated(inbox.polled_at);
         self.visit.is_worker_busy = work_meter.is_busy(inbox.polled_at);
         // The worker may stall after it has taken a task and released the lock, before it can announce that task.
         let lease_duration = Self::get_lease_duration(pool.node.cluster.settings.timing);

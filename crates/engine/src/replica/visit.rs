@@ -52,6 +52,7 @@ pub struct Visit {
     /// Of the other lanes of this one's usual worker.
     pub other_load: Load,
     pub is_worker_busy: bool,
+    pub is_worker_saturated: bool,
     /// It was read from the log.
     is_replay: bool,
     pub suspended_loops: SuspendedLoops,
@@ -86,6 +87,7 @@ impl Visit {
             is_stopping: false,
             other_load: Load::default(),
             is_worker_busy: false,
+            is_worker_saturated: false,
             is_replay: false,
             suspended_loops: Default::default(),
             resumable_ids: Vec::new(),
@@ -120,7 +122,9 @@ impl Visit {
     pub fn write_entry(&mut self, inbox: &Inbox, writer: &mut EntryWriter) {
         let purpose = Purpose::ALL.iter().position(|&purpose| purpose == self.purpose).expect("ALL has the purpose");
         writer.write_words([self.wall.now as u64, self.wall.monotonic as u64, purpose as u64]);
-        writer.write_words([self.is_repeat, self.is_stopping, self.is_worker_busy].map(u64::from));
+        writer.write_words(
+            [self.is_repeat, self.is_stopping, self.is_worker_busy, self.is_worker_saturated].map(u64::from),
+        );
         writer.write_word(self.other_load.late_count as u64);
         for loops in self.suspended_loops {
             writer.write_word(loops.into_iter().count() as u64);
@@ -139,7 +143,8 @@ impl Visit {
         let [now, monotonic, purpose] = reader.read_words();
         (self.wall, self.purpose) =
             (Clock { now: now as Time, monotonic: monotonic as Time }, Purpose::ALL[purpose as usize]);
-        [self.is_repeat, self.is_stopping, self.is_worker_busy] = reader.read_words().map(|flag| flag != 0);
+        [self.is_repeat, self.is_stopping, self.is_worker_busy, self.is_worker_saturated] =
+            reader.read_words().map(|flag| flag != 0);
         self.other_load = Load { late_count: reader.read_size() };
         self.suspended_loops = std::array::from_fn(|_| (0..reader.read_size()).map(|_| reader.read_size()).collect());
         self.resumable_ids.clear();
@@ -172,6 +177,7 @@ impl Visit {
         let effects = &mut VisitEffects::new(outbox, block, &lane.shard, node);
         effects.is_replay = self.is_replay;
         state.replica.set_worker_load(self.other_load, self.is_worker_busy);
+        state.replica.set_worker_saturation(self.is_worker_saturated);
         state.set_clock(clock, effects);
         state.store_results(steps, verifier, clock, effects);
         state.store_datagrams((lane, inbox), clock, effects, choices, host);

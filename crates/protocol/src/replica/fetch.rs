@@ -132,8 +132,9 @@ impl Replica {
                 let observed_at = timing.get_hop_time(self.period, LATE_CUTOFF_HOP_COUNT + 1);
                 if observed_loops.contains(index) { silent_at } else { silent_at.max(observed_at) }
             } else {
-                let slow_at =
-                    timing.get_tick(head.period + 1) + if slow_loops.contains(index) { slow_delay } else { 0 };
+                // A recovery ballot doubles the rounds.
+                let delay = if self.agreement.is_contested(slot) { 2 * slow_delay } else { slow_delay };
+                let slow_at = timing.get_tick(head.period + 1) + if slow_loops.contains(index) { delay } else { 0 };
                 timing.get_hop_time(head.period + 1, hop_count).max(slow_at)
             };
             let get_due_time = |fetch_at: Time| first_time.max(fetch_at.saturating_add(offset));

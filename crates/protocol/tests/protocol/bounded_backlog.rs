@@ -127,3 +127,12 @@ fn commits_for_digests_decide_at_once_in_a_skipped_period() {
     apply_rules_without_steps(&mut node);
     assert_eq!(node.replica.get_head(0).1, EPOCH + 2);
 }
+
+#[test]
+fn many_loops_with_a_step_left_at_the_tick_propose_nothing_in_that_period() {
+    for (loop_count, expected) in [(OVERLOAD_LOOP_COUNT + 1, false), (OVERLOAD_LOOP_COUNT, true)] {
+        let mut node = start_lagging_shard(loop_count, 1, false, true);
+        node.apply_rules();
+        assert_eq!(has_observed(&node, 2, EPOCH + 2), expected, "loop_count={loop_count}");
+    }
+}

@@ -223,3 +223,10 @@ fn the_later_cutoff_ends_with_a_miss_that_no_overload_excuses() {
         );
     }
 }
+
+#[test]
+fn a_saturated_worker_keeps_the_rules_of_an_overload() {
+    let mut node = start_overloaded_node();
+    node.replica.set_worker_saturation(true);
+    assert_eq!(measure_phases(&mut node, EPOCH + 2..EPOCH + 22), [20]);
+}
