@@ -1,8 +1,8 @@
 //! Which peers get this replica's whole observation, and which its readings.
 
-use super::tally::{ReplicaSlots, get_peer_indexes, group_recipients, unite_slots};
+use super::tally::{ReplicaSlots, get_peer_indexes, group_recipients, select_majority, unite_slots};
 use super::{Agreement, Context};
-use crate::{BALLOT_START_HOP_COUNT, FRAME_PERIODS, MessageSink, SlotSet};
+use crate::{BALLOT_START_HOP_COUNT, FRAME_PERIODS, LoopSet, MessageSink, SlotSet};
 use quorumloop_wire::{Body, SOURCE_COUNT_MAX};
 
 impl Agreement {
@@ -11,6 +11,12 @@ impl Agreement {
     pub(super) fn select_outdated_slots(&self) -> SlotSet {
         let earlier = (self.masks.open & self.get_observed_slots()) - self.masks.observed_now;
         earlier.select_members(|slot| self.period - self.digests[self.replica_index][slot].period >= FRAME_PERIODS)
+    }
+
+    /// The loops for whose open slot at most one peer has sent readings.
+    pub fn select_unheard_loops(&self) -> LoopSet {
+        let received = get_peer_indexes(self.replica_index).map(|peer| self.masks.has_new_readings[peer]);
+        (self.masks.open - select_majority(received)).to_loops()
     }
 
     /// Sends the whole observation and its readings to each peer that has observed something else. In `started`, the first

@@ -6,7 +6,7 @@ use crate::deferred::get_reply_slot_count;
 use crate::requests::{PartialReply, Requests};
 use crate::transfer::split_certificate;
 use crate::{
-    BALLOT_START_HOP_COUNT, Effects, FETCH_INTERVAL_PERIODS_MAX, LATE_CUTOFF_HOP_COUNT, LOG_LENGTH,
+    BALLOT_START_HOP_COUNT, Effects, FETCH_INTERVAL_PERIODS_MAX, FRAME_PERIODS, LATE_CUTOFF_HOP_COUNT, LOG_LENGTH,
     LOG_REPLY_SLOT_COUNT, LoopSet, OVERLOAD_LOOP_COUNT, REPLY_SIZE_MAX, ROTATION_PERIODS, SHARD_SIZE_MAX,
     STALL_PERIODS, SlotSet,
 };
@@ -116,8 +116,9 @@ impl Replica {
         let loops =
             (self.undecided_loops - (self.overload.waiting_loops - observed_loops - overtaken_loops)) | outdated_loops;
         let waiting_loops = windowed_loops - self.fetch_window.admitted_loops;
-        let slow_loops =
-            (self.voting_loops - overtaken_loops - self.overload.resuming_loops).keep_if(self.has_slow_rounds());
+        // A loop that lacks the readings of its choice sends a `STATUS` in each period, and so is never silent.
+        let lacking_loops = overtaken_loops | self.overload.resuming_loops | self.agreement.select_unprepared_loops();
+        let slow_loops = (self.voting_loops - lacking_loops).keep_if(self.has_slow_rounds());
         // An earlier request would be sent in periods that are merely slow. A later one could not repair a loss in time.
         let slow_delay = self.overload.find_decision_delay().map_or(0, |delay| 2 * delay);
         for index in waiting_loops.rotate_members(self.fetch_window.next_index).chain(loops - waiting_loops) {
@@ -297,8 +298,7 @@ impl Replica {
                 (self.log.heads[index].position.slot - first_slot, self.agreement.get_open_slot(index));
             slots.set_member(get_other_slot(open_slot), (0..slot_count).contains(&distance));
             // A peer in the same slot has asked before that vote arrived. Repeating it would double the load of a slow round.
-            let needs_readings = self.requests[peer].requests[index].1.missing_value.is_some();
-            let is_crossed = distance < 0 && !needs_readings && self.is_vote_in_flight(index);
+            let is_crossed = distance < 0 && !self.needs_readings(peer, index) && self.is_vote_in_flight(index);
             // One that lacks only the last decision keeps the vote until its next slot opens.
             let is_deferred = distance == 0 && self.reads_requests_late(index) && self.is_vote_in_flight(index);
             slots.set_member(open_slot, distance < slot_count && !is_crossed && !is_deferred);
@@ -307,6 +307,15 @@ impl Replica {
             let (open_slot, request) = self.requests[peer].requests[get_loop_index(slot)];
             if open_slot == self.agreement.get_slot_id(slot) { request } else { Request::default() }
         });
+    }
+
+    /// True if no vote in the open slot answers the request of `peer`: it names a value, or the frames of that slot have expired.
+    fn needs_readings(&self, peer: usize, index: usize) -> bool {
+        let Request { missing_value, stored_votes, .. } = self.requests[peer].requests[index].1;
+        let observed_period =
+            self.agreement.find_observed_period(self.replica_index, self.agreement.get_open_slot(index));
+        let has_expired = observed_period.is_some_and(|period| self.period - period >= FRAME_PERIODS);
+        missing_value.is_some() || has_expired && !stored_votes.observations.contains(peer)
     }
 
     /// True if the worker's other work can delay a request by half a period. That of a timely loop may still save its deadline.
@@ -341,7 +350,7 @@ impl Replica {
         let is_later = |slot| self.agreement.get_slot_id(slot) > *requested_id && has_observed(peer, slot);
         let is_crossed = || match self.agreement.find_slot(index, *requested_id) {
             _ if !self.is_vote_in_flight(index) => false,
-            Some(slot) if slot == open_slot => request.missing_value.is_none(),
+            Some(slot) if slot == open_slot => !self.needs_readings(peer, index),
             Some(slot) => {
                 // Otherwise the vote in flight is one of the next slot.
                 let is_last_vote = !has_observed(self.replica_index, open_slot);

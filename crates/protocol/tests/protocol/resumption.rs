@@ -105,16 +105,23 @@ fn count_periods_until_proposal(peers: &[usize], body: Body) -> Option<Period> {
 }
 
 #[test]
-fn a_resumed_loop_proposes_once_two_peers_have_no_observation_or_have_sent_theirs_or_after_a_timeout() {
+fn a_resumed_loop_proposes_once_two_peers_have_no_observation_or_have_sent_readings_or_after_a_timeout() {
     let stored_votes = StoredVotes { observations: ReplicaSet::ALL, ..StoredVotes::default() };
     let [unobserved, observed] = [Request::default(), Request { stored_votes, ..Request::default() }].map(Body::Fetch);
-    let unknown = Body::Observed(create_input(EPOCH + 2, b"else").compute_digest());
-    let cases =
-        [(&[1, 2][..], unobserved), (&[1, 2], unknown), (&[1], unobserved), (&[1], unknown), (&[1, 2], observed)];
+    let input = create_input(EPOCH + 2, b"else");
+    let (readings, digest) = (Body::Readings(input), Body::Observed(input.compute_digest()));
+    let cases = [
+        (&[1, 2][..], unobserved),
+        (&[1, 2], readings),
+        (&[1, 2], digest),
+        (&[1], unobserved),
+        (&[1], readings),
+        (&[1, 2], observed),
+    ];
     let timeout = FRAME_PERIODS + 1;
     assert_eq!(
         cases.map(|(peers, body)| count_periods_until_proposal(peers, body)),
-        [1, 1, timeout, timeout, timeout].map(Some)
+        [1, 1, timeout, timeout, timeout, timeout].map(Some)
     );
 }
 
@@ -131,4 +138,31 @@ fn a_request_of_a_voting_peer_is_obsolete_once_that_has_observed_in_a_later_slot
         node.apply_rules();
         assert_eq!(node.replica.has_request(1), !has_state);
     }
+}
+
+/// In a contested slot each tick brings a `STATUS`, which has no readings.
+#[test]
+fn a_recent_vote_does_not_answer_a_peer_that_lacks_the_readings_of_an_outdated_slot() {
+    let mut node = start_shard(1);
+    node.observe_slot(2);
+    node.receive_message(&[2], 2, Body::Contested);
+    (EPOCH + 3..=EPOCH + 10).for_each(|period| node.advance_time(period, 0));
+    node.recorder.sent.clear();
+    node.receive_message(&[1], 2, Body::Fetch(Request { is_current: true, ..Request::default() }));
+    node.apply_rules();
+    node.replica.answer_requests(1, 1, &mut node.recorder);
+    assert!(node.has_sent(2, |body| body == Body::Readings(create_input(EPOCH + 2, b"true"))));
+}
+
+#[test]
+fn a_resumed_loop_proposes_in_the_period_of_its_late_decision_only_after_a_peer() {
+    let (mut node, period) = (start_shard(LOOP_COUNT), EPOCH + 20);
+    node.set_time(period, 0);
+    node.receive_frame(period, b"true");
+    node.receive_decision(2, EPOCH + 2);
+    node.apply_rules();
+    assert!(!node.has_voted(3));
+    node.receive_message(&[1], 3, Body::Observed(create_input(period, b"true").compute_digest()));
+    node.apply_rules();
+    assert!(node.has_voted(3));
 }

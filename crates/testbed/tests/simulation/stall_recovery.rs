@@ -16,6 +16,11 @@ const PAUSE_COUNT: usize = 4;
 /// Pauses a correct replica [`PAUSE_COUNT`] times for `pause_periods`, with one worker per node.
 #[track_caller]
 fn expect_recovery(keys: &str, pause_periods: Period) {
+    expect_recovery_beside(&LIES, keys, pause_periods);
+}
+
+#[track_caller]
+fn expect_recovery_beside(lies: &[&str], keys: &str, pause_periods: Period) {
     let interval = pause_periods as f64 + PAUSE_DISTANCE_PERIODS;
     let get_pause_period = |index: usize| (FIRST_PAUSE_PERIOD + index as f64 * interval) as Period;
     let keys = format!(
@@ -30,7 +35,7 @@ fn expect_recovery(keys: &str, pause_periods: Period) {
         2.0 * interval
     );
     // At this load a hop exceeds the delay bound, so the checker can report a miss as a violation of promise 4.
-    let text = format_scenario(&keys, &[LIES[0], LIES[1], &pause]);
+    let text = format_scenario(&keys, &[lies, &[&pause]].concat());
     let run = Run::simulate_unchecked(&create_registry(), text, false, |_| ());
     let count_further_periods = |index| {
         let periods = get_pause_period(index)..get_pause_period(index + 1);
@@ -47,4 +52,25 @@ fn expect_recovery(keys: &str, pause_periods: Period) {
 #[test]
 fn one_large_shard_recovers_from_a_stall_within_4_periods() {
     [3, 8, 20].into_iter().for_each(|periods| expect_recovery("loop_count = 400; shard_size = 512", periods));
+}
+
+#[test]
+fn several_shards_of_one_worker_recover_from_a_stall_within_4_periods() {
+    [3, 20, 30].into_iter().for_each(|periods| expect_recovery("loop_count = 240; shard_size = 60", periods));
+}
+
+#[test]
+#[should_panic(expected = "further_counts")]
+fn known_issue_a_long_stall_beside_random_lies_costs_over_4_further_periods() {
+    expect_recovery_beside(&["kind = 'random_lies', node = 'replica3'"], "loop_count = 200; shard_size = 512", 50);
+}
+
+/// The worker has time for about three of its four shards.
+#[test]
+#[should_panic(expected = "a shard starves")]
+fn known_issue_the_last_shard_of_an_overloaded_worker_misses_over_50_periods_in_a_row() {
+    let keys = "controller = 'inverter'; duration_ms = 160; loop_count = 400; shard_size = 100; host_slowdown = 1.8; \
+                worker_count = 1";
+    let run = Run::simulate_unchecked(&create_registry(), format_scenario(keys, &LIES), false, |_| ());
+    assert!(run.report.consecutive_miss_max <= 50, "a shard starves\n{run}");
 }
