@@ -27,7 +27,7 @@ A loop whose program is unknown stops the change only if the result depends on i
 - The conversion keeps the program, and the former controller has parameters.
 - The file edits parameters of a controller with `adapt_state`, and the plan still lists a conversion or a restore that the loop may not have run.
 
-An upgrade is exempt: an earlier release has signed the plan, and only the controller's build changes. An edit of generation 0 needs no `apply`, so there each replica refuses a start that would skip `adapt_state`.
+An upgrade is exempt, with a warning: this release has not signed the plan, only the controller's build changes, and no known range narrows. An edit of generation 0 needs no `apply`, so there each replica refuses a start that would skip `adapt_state`.
 
 ## What it costs, and what remains
 

@@ -4,10 +4,10 @@ An independent test of this release's changes found it. One row a day of `08:00:
 
 **Cause.** The usual notations of an offset counted as proof unless two rows of one day differed in it, even against `--time-zone`.
 
-**Fix.** The notation counts only where an interval is ruled out: in a complete RFC 3339 time, if the interval would pass midnight and last over 12 hours, or
+**Fix.** The notation counts only where an interval is ruled out: in a complete RFC 3339 time ([at first](stopped-9-long-interval-read-as-offset.md) also for over 12 hours), or
 at midnight with an American offset and without `--time-zone`, which is how programs export a date. Repeated offsets within a day, and those of `--time-zone`, count as before.
 
-**Test.** `an_interval_is_not_read_as_an_offset`. It had required `04:00:00-05:00` to load under another zone, which is this bug. It now requires that of `09:00:00-05:00`.
+**Test.** `an_interval_is_not_read_as_an_offset`. It had required `04:00:00-05:00` to load under another zone, which is this bug.
 
 **Cost.** A file with one row a day, early in the morning of an American zone, needs `--time-zone`.
 

@@ -105,6 +105,17 @@ pub fn follow_file(outcome: &ApplyOutcome, key: &SecretKey, output: &mut dyn Wri
         let loops = describe_loops(configuration, &unreachable_loops);
         writeln!(output, "If you have edited parameters of {loops}, run `apply` again once they run.")?;
     }
+    let ParameterChange { is_upgrade, converted_loops, stored_programs, .. } = parameter_change;
+    let is_unchecked = |loop_id: &LoopId| converted_loops.contains(loop_id) && !stored_programs.contains_key(loop_id);
+    let unchecked_loops = Vec::from_iter(unreachable_loops.into_iter().filter(is_unchecked));
+    if *is_upgrade && has_parameters && !unchecked_loops.is_empty() {
+        writeln!(
+            output,
+            "The parameters from `set` of {} are unchecked. A loop whose values the new controller refuses fails its steps \
+             until `set` or `rollback --to-file` corrects them.",
+            describe_loops(configuration, &unchecked_loops)
+        )?;
+    }
     plan.upload_artifacts(key, |_| ())?;
     let report = plan.send_commands(key, None)?;
     let (mut texts, mut is_complete) = (Vec::new(), true);

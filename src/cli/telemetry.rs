@@ -98,8 +98,8 @@ impl TelemetryArguments {
                 Vec::from_iter(file.cluster.find_shard(loop_id)?.replicas.iter().map(|&id| &file.get_node(id).name));
             let ids =
                 Vec::from_iter(replica_nodes.clone().filter(|node| names.contains(&&node.name)).map(|node| node.id));
-            // The first shard has copied the samples before those replicas left.
-            Some(if ids.len() < WEAK_QUORUM_SIZE { cluster.shards[0].replicas.clone() } else { ids })
+            // The shard that was first when those replicas left has copied the samples, and no file says which one that was.
+            Some(if ids.len() < WEAK_QUORUM_SIZE { replica_nodes.clone().map(|node| node.id).collect() } else { ids })
         };
         let describe_loop = |loop_id: LoopId| {
             let replicas = cluster.find_shard(loop_id).map(|shard| shard.replicas.clone()).or(all_replicas.clone());

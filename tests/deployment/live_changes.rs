@@ -28,12 +28,18 @@ impl Site {
 
     /// Returns the table of a site with one loop, whose nodes are `sensor1` and `actuator1`.
     pub(crate) fn create_second_site(&self) -> String {
-        let [sensor, actuator] = [("sensor1", 7), ("actuator1", 8)].map(|(name, host)| {
+        self.create_site_table("north", 1)
+    }
+
+    /// The site's device nodes have `index` in their names.
+    pub(crate) fn create_site_table(&self, site_name: &str, index: u8) -> String {
+        let [sensor, actuator] = [("sensor", 5), ("actuator", 6)].map(|(kind, first_host)| {
+            let (name, host) = (format!("{kind}{index}"), first_host + 2 * index);
             let output = self.run_command(&format!("create-key {name}"), 0);
             let key_line = output.lines().find(|line| line.starts_with("public_key")).unwrap();
             format!("name = '{name}'\naddress = '{}.{host}:7400'\npolling = 'sleep'\n{key_line}\n", self.subnet)
         });
-        format!("[[site]]\nname = 'north'\nloop_count = 1\n[[site.sensor]]\n{sensor}[site.actuator]\n{actuator}")
+        format!("[[site]]\nname = '{site_name}'\nloop_count = 1\n[[site.sensor]]\n{sensor}[site.actuator]\n{actuator}")
     }
 }
 

@@ -16,10 +16,18 @@ use std::time::Duration;
 impl Site {
     /// Stops `replica3`, and answers in its place with `create_response`, which gets a request's name and arguments.
     pub(crate) fn start_liar(&mut self, create_response: impl Fn(&str, &Value) -> Value + Send + Sync + 'static) {
-        self.stop_node("replica3", Signal::KILL);
+        self.start_named_liar("replica3", create_response);
+    }
+
+    pub(crate) fn start_named_liar(
+        &mut self,
+        name: &'static str,
+        create_response: impl Fn(&str, &Value) -> Value + Send + Sync + 'static,
+    ) {
+        self.stop_node(name, Signal::KILL);
         let configuration = self.read_configuration();
-        let node = configuration.get_node_by_name("replica3").unwrap();
-        let key = read_key_file(&self.get_path("keys/replica3.key"), &node.name, &node.public_key).unwrap();
+        let node = configuration.get_node_by_name(name).unwrap();
+        let key = read_key_file(&self.get_path(&format!("keys/{name}.key")), &node.name, &node.public_key).unwrap();
         let keyring = Keyring::new(configuration.cluster.id, node.id, &key, []).unwrap();
         let serve_client = Arc::new(move |mut client: TcpStream| {
             let request = read_message(&mut client)?;
@@ -30,7 +38,7 @@ impl Site {
             write_message(&mut client, &[&keyring.sign_bytes(&message.concat()), response.as_bytes()].concat())
         });
         let mut listener = None;
-        wait_until("the port of replica3", || {
+        wait_until("the liar's port", || {
             listener = TcpListener::bind(node.address.to_string()).ok();
             listener.is_some()
         });
@@ -47,7 +55,7 @@ fn encode_hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
-fn create_generation_report(running_generation: Option<u32>) -> Value {
+pub(crate) fn create_generation_report(running_generation: Option<u32>) -> Value {
     let report = json!({
         "generation": 0, "digest": "", "settled_shards": {}, "key_hashes": {}, "running_generation": running_generation
     });
@@ -114,6 +122,22 @@ fn a_replica_that_refuses_every_change_can_be_replaced_while_it_answers() {
         });
         site.apply_live("loop_count = 1", "loop_count = 2", "");
         assert_eq!(site.fetch_loop_commands(["site0/0"]), [Some([700.0, 1.0])]);
+    }
+}
+
+#[test]
+fn a_deferral_does_not_let_answering_replicas_be_declared_lost() {
+    let mut site = Site::install_hosts(1);
+    for (host, name) in (7..).zip(["replica4", "replica5"]) {
+        site.add_replica(name, host);
+    }
+    site.run_command("apply", 0);
+    site.copy_file_to_hosts();
+    site.start_hosts(&["replica4", "replica5"]);
+    ["replica0", "replica1"].into_iter().for_each(|name| site.remove_replica(name));
+    site.run_command("apply --defer", 1);
+    for options in ["--lost replica0", "--lost replica0 --lost replica1"] {
+        site.expect_error(&format!("apply {options}"), "replica0 answers, so it is not lost");
     }
 }
 

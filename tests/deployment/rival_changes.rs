@@ -118,6 +118,8 @@ fn the_first_apply_takes_a_new_key_but_none_that_a_reload_has_revoked() {
     assert!(site.run_command("apply", 2).contains("the key alice has been revoked"));
     fs::copy(site.get_path(HOST_FILE), site.get_path("quorumloop.toml")).unwrap();
     site.run_command("key add bob --actions trip", 0);
+    _ = fs::remove_file(site.get_path("keys/alice.key"));
+    site.run_command("key add alice --actions trip", 0);
     site.run_command("apply", 0);
 }
 

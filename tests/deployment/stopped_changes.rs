@@ -155,6 +155,61 @@ fn a_conversion_needs_the_defaults_of_the_former_controller() {
 }
 
 #[test]
+fn the_step_of_an_upgrade_needs_no_state_unless_a_range_narrows_and_names_the_unchecked_values() {
+    let mut site = Site::start_integrators(1, "");
+    site.run_command("set --all gain=70", 0);
+    let compile_with_range = |name, range| {
+        let source = SOURCE.replace("VERSION == 1", "VERSION != 2").replace(r#""gain", NULL, 1, 100"#, range);
+        site.compile_library(name, &source);
+        site.compile_library(&format!("{name}3"), &format!("#define VERSION 3\n{source}"));
+    };
+    compile_with_range("narrow", r#""gain", NULL, 1, 50"#);
+    compile_with_range("wide", r#""gain", NULL, 1, 200"#);
+    site.stop_remote_nodes();
+    for library in ["libnarrow.so", "libnarrow3.so"] {
+        site.edit_configuration("libfirst.so", library);
+        site.expect_offline_refusal("--keep everything", "site0/0 keeps the parameters of a `set`");
+        site.edit_configuration(library, "libfirst.so");
+    }
+    for library in ["libwide.so", "libwide3.so"] {
+        fs::copy(site.get_path("former.toml"), site.get_path("quorumloop.toml")).unwrap();
+        site.edit_configuration("libfirst.so", library);
+        let output = site.run_command("apply --keep everything --from former.toml", 0);
+        assert!(output.contains("The parameters from `set` of loop 0 are unchecked"), "{output}");
+    }
+    site.start_remote_nodes();
+    site.wait_for_gains(3.0, &[70.0]);
+}
+
+#[test]
+fn an_earlier_conversion_concerns_only_the_loops_whose_parameters_are_edited() {
+    let mut site = Site::start_scaling_integrators("gain = 2");
+    site.stop_remote_nodes();
+    site.edit_configuration("period_us = 20000", "period_us = 25000");
+    site.run_command(&format!("apply {FROM_COPY}"), 0);
+    site.save_former_file();
+    site.edit_configuration("loop_count = 2", "loop_count = 2\nloop_parameters.1.gain = 3");
+    site.expect_error("apply --from former.toml", "the stored parameters of loop 1, and no replica shows those");
+}
+
+#[test]
+fn an_edit_of_parameters_needs_no_state_after_a_conversion_that_the_loops_have_run() {
+    let mut site = Site::start_scaling_integrators("gain = 2");
+    site.edit_configuration("period_us = 20000", "period_us = 25000");
+    wait_until("`apply` has seen the converted states", || {
+        site.create_command("apply --allow-restart").output().unwrap();
+        site.read_file("quorumloop.toml").contains("settled_generation")
+    });
+    site.stop_remote_nodes();
+    fs::copy(site.get_path("hosts/replica2/applied.toml"), site.get_path("former.toml")).unwrap();
+    site.edit_configuration("gain = 2", "gain = 97");
+    site.run_command("apply --from former.toml", 0);
+    site.start_remote_nodes();
+    site.run_command("apply", 0);
+    site.wait_for_gains(1.0, &[97.0; 2]);
+}
+
+#[test]
 fn a_restart_with_an_unapplied_edit_does_not_skip_the_adaptation_of_a_state() {
     let mut site = Site::start_scaling_integrators("gain = 2");
     site.stop_all_nodes(Signal::TERM);

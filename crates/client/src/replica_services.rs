@@ -21,8 +21,14 @@ impl ReplicaServices {
     }
 
     /// Copies the entries of the last 90 days that 2 of `peer_ids` have. `note_progress` gets their number so far.
-    pub fn copy_audit_log(&self, peer_ids: &[NodeId], note_progress: impl Fn(usize)) -> Result<()> {
-        self.audit_repair.copy_log(peer_ids, note_progress)
+    /// It fails unless `answer_count_min` of them answer.
+    pub fn copy_audit_log(
+        &self,
+        peer_ids: &[NodeId],
+        answer_count_min: usize,
+        note_progress: impl Fn(usize),
+    ) -> Result<()> {
+        self.audit_repair.copy_log(peer_ids, answer_count_min, note_progress)
     }
 }
 

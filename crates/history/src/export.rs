@@ -150,7 +150,8 @@ impl Fetcher<'_> {
         let responses = self.collect_responses(&request, group.replicas);
         let (count, name) = (responses.len(), &loops[group.loop_indexes[0]].name);
         ensure!(count >= WEAK_QUORUM_SIZE, "{count} replicas of {name} answer, expected at least {WEAK_QUORUM_SIZE}");
-        self.summary.lock().has_uncertain_gaps |= count < QUORUM_SIZE;
+        let silent_count = group.replicas.len() - count;
+        self.summary.lock().has_uncertain_gaps |= count < QUORUM_SIZE || silent_count >= WEAK_QUORUM_SIZE;
         let merge_loop = |index: usize| {
             let claims = Vec::from_iter(responses.iter().map(|(_, series)| &series[index]));
             if claims.iter().all(|claim| std::ptr::eq(*claim, claims[0])) {

@@ -127,6 +127,12 @@ impl RepairPass<'_> {
         let answers = Vec::from_iter(responses.filter_map(|(&id, response)| Some((id, convert(response.ok()?)?))));
         self.answering_peers.replace(answers.iter().map(|(id, _)| *id).collect());
         let count = answers.len();
+        // These peers are spares of any former shards. A faulty one must not block its own removal.
+        if self.group.is_handover && self.group.loops.is_empty() {
+            let count_min = self.group.peers.len().saturating_sub(1).max(1);
+            ensure!(count >= count_min, "{count} spares answer, expected at least {count_min}");
+            return Ok(answers);
+        }
         ensure!(count >= WEAK_QUORUM_SIZE, "{count} of its peers answer, expected at least {WEAK_QUORUM_SIZE}");
         // The operator may have declared the others lost.
         let has_quorum = count >= QUORUM_SIZE.min(self.group.peers.len());

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 const ACTION_PREFIX: &str = "change the configuration: ";
+const FORMER_KEY_PREFIX: &str = ", formerly ";
 const GENERATION: &str = "generation";
 const RESTORE: &str = "backup";
 /// A description names at most this many items, which is enough for replacing every key.
@@ -29,26 +30,37 @@ fn format_key(key: &PublicKey) -> String {
     hex::encode(&key.signing[..6])
 }
 
-/// Returns the named keys that a start or a reload has removed or changed since the last generation, as 2 replicas have logged it.
+/// Returns those named keys of `configuration` that a start or a reload has removed or changed since the last generation, as 2
+/// replicas have logged it.
 pub fn list_revoked_keys(configuration: &Configuration) -> BTreeSet<String> {
-    let mut names = BTreeSet::new();
+    // Each name with the start of its public key. Release 0.5.0 has logged only the name, which then stands for any key.
+    let mut revoked_keys = BTreeSet::<(String, Option<String>)>::new();
+    let get_key = |description: &str| description.split(' ').next().map(String::from);
     for entry in read_audit_log(configuration, 0..Time::MAX).entries {
         let is_confirmed = entry.only_reporter.is_none() && entry.loops.is_empty();
         let Some(items) = entry.action.strip_prefix(ACTION_PREFIX).filter(|_| is_confirmed) else { continue };
         if entry.key == OPERATOR_NAME {
-            names.clear();
+            revoked_keys.clear();
             continue;
         }
         for item in items.split("; ") {
-            let subject = item.split_once(": ").map_or(item, |(subject, _)| subject);
+            let (item, former_key) =
+                item.rsplit_once(FORMER_KEY_PREFIX).map_or((item, None), |it| (it.0, get_key(it.1)));
+            let (subject, description) = item.split_once(": ").unwrap_or((item, ""));
             match subject.split_once("key ") {
-                Some(("added ", name)) => _ = names.remove(name),
-                Some(("removed " | "", name)) => _ = names.insert(name.to_owned()),
+                Some(("added ", name)) => {
+                    revoked_keys.retain(|(other, key)| other != name || key.is_some() && *key != get_key(description))
+                }
+                Some(("removed " | "", name)) => _ = revoked_keys.insert((name.into(), former_key)),
                 _ => {}
             }
         }
     }
-    names
+    let operators = configuration.operators.get_operators().iter().filter(|operator| {
+        let keys = [None, Some(format_key(&operator.public_key))];
+        keys.into_iter().any(|key| revoked_keys.contains(&(operator.name.clone(), key)))
+    });
+    operators.map(|operator| operator.name.clone()).collect()
 }
 
 impl ConfigurationSummary {
@@ -93,14 +105,21 @@ impl ConfigurationSummary {
 
     /// Returns the record of the change from `previous` to this, if there is one.
     pub fn create_record(&self, previous: &Self, time: Time) -> Option<Record> {
+        let is_same_generation = previous.0.get(GENERATION) == self.0.get(GENERATION);
+        // No plan lists a key that a reload has revoked.
+        let describe_former_key = |name: &String| match previous.0.get(name) {
+            Some(old) if is_same_generation && name.starts_with("key ") => format!("{FORMER_KEY_PREFIX}{old}"),
+            _ => String::new(),
+        };
         let describe_item = |name: &String| match (previous.0.get(name), self.0.get(name)) {
             (old, new) if old == new => None,
             // An earlier release has left this item out, and a restore always starts a generation.
-            (_, Some(_)) if name == RESTORE => (previous.0.get(GENERATION) != self.0.get(GENERATION))
-                .then(|| "restored a backup, which replaces the loops' states".into()),
+            (_, Some(_)) if name == RESTORE => {
+                (!is_same_generation).then(|| "restored a backup, which replaces the loops' states".into())
+            }
             (None, Some(new)) => Some(format!("added {name}: {new}")),
-            (_, Some(new)) => Some(format!("{name}: {new}")),
-            (_, None) => Some(format!("removed {name}")),
+            (_, Some(new)) => Some(format!("{name}: {new}{}", describe_former_key(name))),
+            (_, None) => Some(format!("removed {name}{}", describe_former_key(name))),
         };
         let mut items = Vec::from_iter(
             BTreeSet::from_iter(previous.0.keys().chain(self.0.keys())).into_iter().filter_map(describe_item),
@@ -110,7 +129,7 @@ impl ConfigurationSummary {
             items.push(format!("{omitted_count} more"));
         }
         // Only the main key signs a generation.
-        let key = if previous.0.get(GENERATION) == self.0.get(GENERATION) { "" } else { OPERATOR_NAME };
+        let key = if is_same_generation { "" } else { OPERATOR_NAME };
         (!items.is_empty()).then(|| Record {
             time,
             id: hash_state(format!("{:?}", self.0).as_bytes()),

@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
 use quorumloop_node::{read_system_clock, write_atomically};
-use quorumloop_wire::{LoopId, NodeId, QUORUM_SIZE, Time, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{LoopId, NodeId, Time, WEAK_QUORUM_SIZE};
 use rangemap::RangeSet;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -125,13 +125,12 @@ impl Repair {
 
     /// Copies what the former members of a shard have logged, and fails unless this replica's log then has it. `note_progress` gets
     /// the number of entries that it has compared.
-    pub fn copy_log(&self, peer_ids: &[NodeId], note_progress: impl Fn(usize)) -> Result<()> {
+    pub fn copy_log(&self, peer_ids: &[NodeId], answer_count_min: usize, note_progress: impl Fn(usize)) -> Result<()> {
         let (configuration, end) = ((self.context.read_configuration)(), read_system_clock().now);
         let peers = Vec::from_iter(peer_ids.iter().filter_map(|&node_id| configuration.find_node(node_id)));
         let Comparison { is_saved, failures, .. } =
             self.copy_entries(&configuration, &peers, self.select_times(0, end), note_progress);
-        // A faulty member must not block its own replacement, and any 3 include 2 correct ones.
-        ensure!(failures.is_empty() || peers.len() - failures.len() >= QUORUM_SIZE, "{}", failures.join("; "));
+        ensure!(failures.is_empty() || peers.len() - failures.len() >= answer_count_min, "{}", failures.join("; "));
         ensure!(is_saved, "its disk has not taken the entries");
         Ok(())
     }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use quorumloop_configuration::apply::{ParameterChange, StoredProgram};
 use quorumloop_configuration::{Configuration, FileParameters};
 use quorumloop_controller::commands::ProgramOrigin;
-use quorumloop_controller::{ProgramArtifact, Retention, ValueName, list_changed_parameters};
+use quorumloop_controller::{Parameter, ProgramArtifact, Retention, ValueName, list_changed_parameters};
 use quorumloop_wire::LoopId;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -57,6 +57,15 @@ fn check_value_names(configuration: &Configuration, former: &FileParameters) -> 
     Ok(())
 }
 
+/// True unless the configured controller drops a known parameter of the `former` one, or narrows its range.
+fn covers_ranges(configuration: &Configuration, former: &FileParameters) -> bool {
+    let parameters = configuration.cluster.program.get_parameters();
+    former.declarations.iter().all(|Parameter { name, range, .. }| {
+        let parameter = parameters.iter().find(|parameter| parameter.name == *name);
+        parameter.is_some_and(|it| it.range.contains(range.start()) && it.range.contains(range.end()))
+    })
+}
+
 /// Returns the file that the loops have run with, and with its controller's declarations if a host has those.
 fn find_former_file(configuration: &Configuration, change: &ParameterChange) -> Option<FileParameters> {
     let former = change.former_file.as_deref();
@@ -85,7 +94,9 @@ impl SwitchPlan<'_> {
         }
         let former = find_former_file(configuration, change);
         let former_defaults = former.as_ref().and_then(|former| former.defaults.as_ref());
-        let is_declared = is_keeping && !change.is_upgrade;
+        // The documented steps of an upgrade show no state. That is safe only if no value of a `set` leaves its range.
+        let is_exempt = change.is_upgrade && former.as_ref().is_none_or(|it| covers_ranges(configuration, it));
+        let is_declared = is_keeping && !is_exempt;
         let needs_programs = is_declared && former_defaults.is_none_or(|defaults| !defaults.is_empty());
         if needs_programs {
             self.check_unknown_programs(change, &change.converted_loops)?;

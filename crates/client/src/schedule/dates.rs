@@ -67,8 +67,6 @@ const DECIMAL_HOUR_FRACTIONS: [i8; 8] = [0, 8, 17, 25, 33, 42, 50, 58];
 /// The most by which a zone's offset changes with the season.
 const SEASONAL_CHANGE_MAX_S: i32 = 3600;
 const AMERICAN_OFFSET_MAX_S: i32 = -3 * 3600;
-/// An interval that passes midnight is at most this long.
-const HALF_DAY_S: i32 = 12 * 3600;
 
 fn parse_name(text: &str, formats: [&str; 2]) -> Option<strtime::BrokenDownTime> {
     formats.into_iter().find_map(|format| strtime::parse(format, text).ok())
@@ -228,10 +226,8 @@ fn check_intervals(cells: &[Cell], date_times: &[DateTime], zone: Option<&TimeZo
     let is_date = |date_time: DateTime, offset| {
         zone.is_none() && date_time.time() == jiff::civil::Time::midnight() && offset <= AMERICAN_OFFSET_MAX_S
     };
-    let has_one_reading = rows.iter().all(|&(index, date_time, offset)| {
-        let is_too_long = (0..HALF_DAY_S).contains(&(count_day_seconds(date_time) + offset));
-        cells[index].is_timestamp || is_date(date_time, offset) || is_too_long
-    });
+    let has_one_reading =
+        rows.iter().all(|&(index, date_time, offset)| cells[index].is_timestamp || is_date(date_time, offset));
     let has_usual_offsets = has_iso_offsets && has_one_reading && !has_change_within_day;
     if is_of_zone || is_one_zone && (has_repeated_offset || has_end_before_start || has_usual_offsets) {
         return Ok(());

@@ -4,8 +4,11 @@ use super::survey::{NodeView, Survey};
 use crate::configuration::file::{NodeTable, RootTable};
 use crate::configuration::list_nodes;
 use crate::configuration::plan::Plan;
-use crate::{NodeConfiguration, ReplicaState};
+use crate::{NodeConfiguration, NodeKind, ReplicaState};
 use anyhow::{Context, Result, bail, ensure};
+use quorumloop_engine::Shard;
+use quorumloop_wire::QUORUM_SIZE;
+use std::collections::BTreeSet;
 use toml_edit::{DocumentMut, Item, Table, value};
 
 /// Calls `edit` with the tables of the replicas, which may be in either notation.
@@ -35,29 +38,53 @@ fn find_former_table(name: &str, texts: &[String], count: usize) -> Option<Table
     Some(document.iter().collect())
 }
 
-/// True if an earlier `apply` has asked the replica `name` to leave, and it has not followed. A liar must not keep its shards by
-/// answering, and a replacement without the acknowledgement of one member is safe beside one fault.
-fn is_refusing_to_leave(name: &str, (base, survey): (&Plan, &Survey), (texts, count): (&[String], usize)) -> bool {
+/// True if an earlier `apply` has asked the replica `name` to leave, and it alone has not followed. A liar must not keep its shards
+/// by answering, and a replacement without the acknowledgement of one member is safe beside one fault.
+fn is_refusing_to_leave(
+    name: &str,
+    (base, survey): (&Plan, &Survey),
+    (texts, count): (&[String], usize),
+    lost_names: &[String],
+) -> bool {
+    let Some(node_id) = base.node_ids.get(name) else { return false };
     let is_leaving = find_former_table(name, texts, count).is_some_and(|table| table.contains_key("state"));
-    let view = survey.views.iter().find(|view| view.node.name == name);
-    let is_behind = view.is_some_and(|view| view.find_running_generation().is_none_or(|it| it != base.generation));
-    let mut replacements = base.descriptors.iter().filter_map(|descriptor| descriptor.shard.replacement);
-    let is_awaited = replacements.any(|it| !it.is_admitted && base.node_ids.get(name) == Some(&it.outgoing));
-    is_leaving && (is_behind || is_awaited)
+    let is_current = |view: &NodeView| view.find_running_generation() == Some(base.generation);
+    let is_behind = survey.views.iter().any(|view| view.node.name == name && !is_current(view));
+    let shards = base.descriptors.iter().map(|descriptor| &descriptor.shard);
+    let is_awaited =
+        shards.clone().filter_map(|it| it.replacement).any(|it| !it.is_admitted && it.outgoing == *node_id);
+
+    // After --defer, correct replicas are behind too. And a shard tolerates only one member that goes on with a former generation.
+    let replicas = survey.views.iter().filter(|view| view.node.kind == NodeKind::Replica);
+    let current_views = replicas.filter(|view| is_current(view) && !lost_names.contains(&view.node.name));
+    let current_ids = BTreeSet::from_iter(current_views.filter_map(|view| base.node_ids.get(&view.node.name)));
+    let is_only_fault = |shard: &Shard| {
+        let mut groups = shard.find_former_members().into_iter().chain([shard.replicas.clone()]);
+        let members = groups.find(|members| members.contains(node_id)).unwrap_or_default();
+        members.iter().all(|id| id == node_id || current_ids.contains(id))
+    };
+    let is_alone = current_ids.len() >= QUORUM_SIZE && shards.clone().all(is_only_fault);
+    is_leaving && (is_behind || is_awaited) && is_alone
 }
 
 /// Returns `text` with the tables that `base` needs and with the declaration of `lost_names`, unless it has all that.
-/// `former_texts` has the files from which the tables are taken, and the number of those that must agree.
+/// `former_texts` has the files from which the tables are taken, and the number of those that must agree. With `keeps_spares`,
+/// the tables of spares are needed too.
 pub fn restore_tables(
     (text, table): (&str, &RootTable),
     (base, survey): (&Plan, &Survey),
     former_texts: (&[String], usize),
     lost_names: &[String],
+    keeps_spares: bool,
 ) -> Result<Option<String>> {
     let find_replica = |name: &str| table.replica.iter().find(|replica| replica.name == name);
     let mut restored_tables = Vec::new();
-    for (name, _) in base.node_ids.iter().filter(|&(name, &id)| find_replica(name).is_none() && base.needs_replica(id))
-    {
+    let has_remained = |name: &str| survey.views.iter().any(|view| view.node.name == name);
+    let is_kept_spare = |name: &str| {
+        keeps_spares && !has_remained(name) && find_former_table(name, former_texts.0, former_texts.1).is_some()
+    };
+    let is_needed = |name: &str, id| base.needs_replica(id) || is_kept_spare(name);
+    for (name, _) in base.node_ids.iter().filter(|&(name, &id)| find_replica(name).is_none() && is_needed(name, id)) {
         let mut former = find_former_table(name, former_texts.0, former_texts.1).with_context(|| {
             format!(
                 "{name} still holds shards, and no 2 replicas of this file have its table. Put that back with the line \
@@ -93,9 +120,9 @@ pub fn restore_tables(
     let is_declared = |node: &&NodeConfiguration| declared_names.contains(&&node.name);
     for node in list_nodes(&RootTable::parse_text(&text)?)?.iter().filter(is_declared) {
         ensure!(
-            is_refusing_to_leave(&node.name, (base, survey), former_texts)
+            is_refusing_to_leave(&node.name, (base, survey), former_texts, lost_names)
                 || !NodeView::is_answering(node, &table.cluster_id),
-            "{} answers, so it is not lost. Leave out --lost unless it then refuses to leave, or first stop it for good",
+            "{} answers, so it is not lost. Leave out --lost unless it alone of its shards then refuses to leave, or first stop it for good",
             node.name
         );
     }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use quorumloop_engine::{Acknowledgement, Layout, Shard, hash_state};
 use quorumloop_node::{CheckpointFile, CurrentHost, write_join_certificates};
-use quorumloop_wire::{ClusterId, LoopId, SecretKey, ShardId};
+use quorumloop_wire::{ClusterId, LoopId, NodeId, SecretKey, ShardId, Time};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -79,9 +79,23 @@ impl Request for HandoverRequest {
     type Response = Option<String>;
 }
 
-/// Has a replica copy what the spares have of the loops without a shard. The response is that of a [`HandoverRequest`].
+/// Has a replica copy what some spares have of the loops without a shard.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ArchiveOrder {
+    /// Differs for each `apply`, so that no earlier result counts for it.
+    pub nonce: Time,
+    pub spare_ids: Vec<NodeId>,
+}
+
+/// Has an [`ArchiveOrder`]. The response is that of a [`HandoverRequest`].
 #[derive(Serialize, Deserialize)]
-pub struct ArchiveRequest;
+pub struct ArchiveRequest(pub SignedOrder);
+
+impl ArchiveRequest {
+    pub fn open_order(&self, configuration: &Configuration) -> Result<ArchiveOrder> {
+        self.0.verify_order(configuration)
+    }
+}
 
 impl Request for ArchiveRequest {
     const NAME: &'static str = "archive";
@@ -203,6 +217,10 @@ impl SignedOrder {
 
     fn open_order<T: DeserializeOwned>(&self, configuration: &Mutex<Arc<Configuration>>) -> Result<T> {
         let configuration = configuration.lock().clone();
+        self.verify_order(&configuration)
+    }
+
+    fn verify_order<T: DeserializeOwned>(&self, configuration: &Configuration) -> Result<T> {
         let scope = SignatureScope { context: SIGNATURE_CONTEXT, cluster_id: &configuration.cluster.id };
         let verify = scope.create_verifier(&configuration.operator_public_key)?;
         ensure!(verify(&self.json, &self.signature), "the node has another operator_public_key");

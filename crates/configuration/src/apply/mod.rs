@@ -20,6 +20,7 @@ mod restore;
 mod restored_programs;
 mod revoked_keys;
 mod running;
+mod settlement;
 mod stored_programs;
 mod summary;
 mod survey;
@@ -28,7 +29,9 @@ pub use crate::configuration::revision::RevisionOptions;
 pub use backup::{ARTIFACT_DIRECTORY_NAME, Backup, BackupSummary, create_backup, read_artifact_file};
 pub use catch_up::{fetch_later_file, fetch_lost_file};
 pub use member_changes::{FaultLister, MemberFault, MemberFaults};
-pub use messages::{ArchiveRequest, ChangeAction, ConfigurationStore, HandoverRequest, Transition, hash_file};
+pub use messages::{
+    ArchiveOrder, ArchiveRequest, ChangeAction, ConfigurationStore, HandoverRequest, Transition, hash_file,
+};
 pub use options::{ApplyOptions, ParameterChange, ParameterCheck};
 pub use running::{
     ConfigurationSource, RunningPart, add_running_handler, fetch_confirmed_answer, fetch_running_text,
@@ -260,6 +263,10 @@ pub fn apply_file(
             writeln!(output, "Run `apply` again to go on.")?;
         }
     }
+    if revision.outcome.is_complete && !options.is_dry_run && !options.defers_activation {
+        // The change itself is complete, and a missing note only makes a later `apply` ask for the states.
+        _ = settlement::record_settlement(&revision.outcome.configuration, &revision.operator_key);
+    }
     Ok(revision.outcome)
 }
 
@@ -342,7 +349,7 @@ fn apply_revision(
         Some(running_base) => base::rebase_renames(&options.revision, stored_base, running_base, requests),
         None => base::remove_applied_renames(&options.revision, base, source_hash),
     };
-    let settled_shards = &survey.list_settled_shards(base);
+    let settled_shards = &settlement::list_settled_shards(base, file.as_ref().map(|file| &file.plan), survey);
     let stored_texts = &survey.download_replica_texts();
     let running_texts = running.iter().flat_map(|(file, names)| names.iter().map(|_| file.text.clone()));
     let running_texts = &Vec::from_iter(running_texts);
@@ -350,7 +357,11 @@ fn apply_revision(
     let named_text = Vec::from_iter(options.base_path.iter().filter_map(|path| read_text(path).ok()));
     let former_texts =
         if named_text.is_empty() { (&replica_texts[..], WEAK_QUORUM_SIZE) } else { (&named_text[..], 1) };
-    if let Some(text) = leaving::restore_tables((text, table), (base, survey), former_texts, &options.lost_names)? {
+    let behind_replicas = running.as_ref().filter(|_| running_base.is_none() && backup.is_none());
+    let keeps_spares = behind_replicas.is_some_and(|(_, names)| removed_loops::needs_activation(base, names));
+    let lost_names = &options.lost_names;
+    if let Some(text) = leaving::restore_tables((text, table), (base, survey), former_texts, lost_names, keeps_spares)?
+    {
         return apply_revision(path, [stored_text, &text], given_options, registry, output);
     }
     if backup.is_none() {
@@ -437,7 +448,7 @@ fn apply_revision(
         retention.is_none() || backup.is_some() || may_convert,
         "--keep needs another controller or period than that of the stored state"
     );
-    let unadapted_loops = stored_programs::list_unadapted_loops(base, table, configuration);
+    let unadapted_loops = stored_programs::list_unadapted_loops(base, (former_table, table), configuration);
     let saved_states = &match backup.is_none() && (may_convert || !unadapted_loops.is_empty()) {
         true => stored_programs::read_saved_states(configuration, survey, options.base_path.as_deref(), operator_key),
         false => Vec::new(),
@@ -475,7 +486,7 @@ fn apply_revision(
         former_file: followed_table.filter(|_| backup.is_none()).map(load_parameters),
         has_conversion: has_conversion(&base.descriptors[0].get_layout()),
         retention,
-        is_upgrade: stored_programs::is_upgrade(base, configuration),
+        is_upgrade: stored_programs::is_upgrade(base, configuration, retention),
         stored_programs: stored_programs::list_stored_programs(configuration, saved_states),
         converted_loops: stored_programs::list_converted_loops(configuration),
         unadapted_loops,
@@ -548,7 +559,8 @@ fn apply_revision(
     }
 
     if backup.is_none() {
-        removed_loops::archive_removed_loops(base, &views, &removed_views, output)?;
+        let signer = (&table.cluster_id, operator_key);
+        removed_loops::archive_removed_loops(base, [&views, &removed_views], &options.lost_names, signer, output)?;
     }
     restored_programs::install_artifacts(&restored_artifacts, &configuration.get_directory())?;
     // The file is first, so that a run after a crash sends the same generation.

@@ -22,7 +22,7 @@ pub struct ParameterChange {
     /// The controller or the period changes.
     pub has_conversion: bool,
     pub retention: Option<Retention>,
-    /// The conversion is that of an upgrade, which changes only the build of the controller.
+    /// The conversion has the form of an upgrade's, which changes only the build of the controller.
     pub is_upgrade: bool,
     /// Has each loop of which a replica has shown its saved state, with the program that a conversion keeps.
     pub stored_programs: BTreeMap<LoopId, Option<StoredProgram>>,

@@ -109,13 +109,15 @@ pub fn list_stored_programs(
     configuration.get_loops().filter_map(|loop_id| Some((loop_id, find_program(loop_id)?))).collect()
 }
 
-/// True if only the build of the controller changes, in the step of an upgrade that stops all nodes.
-pub fn is_upgrade(base: &Plan, configuration: &Configuration) -> bool {
+/// True if the change has the form of an upgrade's, which replaces only the build of the controller. No plan of generation 0 shows
+/// which release has run it, so this also holds for some other changes.
+pub fn is_upgrade(base: &Plan, configuration: &Configuration, retention: Option<Retention>) -> bool {
     let [former, present] = [base, &configuration.plan].map(Plan::get_program);
     let [former_version, version] = [former, present].map(|it| it.controller.revision.map(|it| it.version));
+    let has_same_states = former_version == version || retention == Some(Retention::Everything);
     base.lineage.source_digest.is_none()
         && (&former.controller.name, former.period_ns) == (&present.controller.name, present.period_ns)
-        && (former_version == version || configuration.controller_library.is_none())
+        && (has_same_states || configuration.controller_library.is_none())
 }
 
 /// Returns the loops whose states a conversion may keep with their programs.
@@ -127,12 +129,20 @@ pub fn list_converted_loops(configuration: &Configuration) -> BTreeSet<LoopId> {
 
 /// Returns the loops that would get the edited parameters of `table` without `adapt_state`, unless they have run since the last
 /// conversion or restore.
-pub fn list_unadapted_loops(base: &Plan, table: &RootTable, configuration: &Configuration) -> BTreeSet<LoopId> {
-    let program = &configuration.cluster.program;
-    let is_edited = base.parameters_hash != Some(hash_parameters(&list_loop_parameters(table, &base.list_sites())));
-    if !is_edited || !program.has_state_adapter() {
+pub fn list_unadapted_loops(
+    base: &Plan,
+    (former_table, table): (Option<&RootTable>, &RootTable),
+    configuration: &Configuration,
+) -> BTreeSet<LoopId> {
+    let (program, sites) = (&configuration.cluster.program, &base.list_sites());
+    let is_signed = |parameters: &_| base.parameters_hash == Some(hash_parameters(parameters));
+    let parameters = list_loop_parameters(table, sites);
+    if is_signed(&parameters) || !program.has_state_adapter() {
         return BTreeSet::new();
     }
+    // Without the values that `base` has signed, those of any loop may be edited.
+    let former_parameters = former_table.map(|table| list_loop_parameters(table, sites)).filter(is_signed);
+    let is_edited = |id: &LoopId| former_parameters.as_ref().is_none_or(|former| former.get(id) != parameters.get(id));
     let restored_loops = configuration.get_loops().filter(|&loop_id| program.find_start_state(loop_id).is_some());
-    restored_loops.chain(list_converted_loops(configuration)).collect()
+    restored_loops.chain(list_converted_loops(configuration)).filter(is_edited).collect()
 }

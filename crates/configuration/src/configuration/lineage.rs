@@ -19,6 +19,9 @@ pub struct Lineage {
     pub operator_hashes: BTreeSet<u64>,
     /// Of the rest of the file when it was applied. The signature so covers its keys and addresses, until a host edits them.
     pub source_digest: Option<String>,
+    /// The last generation under which `apply` has seen 3 members save a certificate of each loop. The nodes' files may lack it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub settled_generation: Option<u32>,
 }
 
 /// Plans with one digest are equal.
@@ -36,6 +39,7 @@ impl Lineage {
             && self.removed_actuators.is_empty()
             && self.operator_hashes.is_empty()
             && self.source_digest.is_none()
+            && self.settled_generation.is_none()
     }
 
     /// The list is complete from its first generation on.

@@ -5,7 +5,7 @@ use super::file::RootTable;
 use super::plan::Plan;
 use anyhow::Context;
 use quorumloop_controller::{
-    ControllerIdentity, ParameterValues, Program, Registry, ValueNames, partition_by_defaults,
+    ControllerIdentity, Parameter, ParameterValues, Program, Registry, ValueNames, partition_by_defaults,
 };
 use quorumloop_engine::{Sites, hash_state};
 use quorumloop_wire::LoopId;
@@ -36,6 +36,8 @@ pub struct FileParameters {
     pub defaults: Option<ParameterValues>,
     /// Those of the same controller. They are empty without `defaults`.
     pub value_names: ValueNames,
+    /// Those of the same controller. They are empty without `defaults`.
+    pub declarations: Vec<Parameter>,
 }
 
 impl RootTable {
@@ -52,6 +54,7 @@ impl FileParameters {
             by_loop,
             defaults: None,
             value_names: Default::default(),
+            declarations: Vec::new(),
         }
     }
 
@@ -74,12 +77,13 @@ impl FileParameters {
         registration.flatten().into_iter().fold(former, |former, it| former.with_defaults_of(&it.program))
     }
 
-    /// Takes the defaults and the value names of `program`, if that is the file's controller.
+    /// Takes the parameters and the value names of `program`, if that is the file's controller.
     fn with_defaults_of(self, program: &Program) -> Self {
         if program.get_identity() != self.controller {
             return self;
         }
-        Self { defaults: Some(program.list_defaults()), value_names: program.get_value_names().clone(), ..self }
+        let (value_names, declarations) = (program.get_value_names().clone(), program.get_parameters().to_vec());
+        Self { defaults: Some(program.list_defaults()), value_names, declarations, ..self }
     }
 
     /// Returns the stated values of `loop_id` that equal their defaults. If those are unknown, any value may.

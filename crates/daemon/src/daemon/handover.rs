@@ -1,16 +1,15 @@
 //! Has an incoming member copy what its peers keep besides the states: the artifacts, the audit log and the history.
 //! A member copies the last two of removed shards in the same way, before their replicas leave.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use quorumloop_client::{ReplicaServices, ServiceContext};
-use quorumloop_configuration::NodeKind;
-use quorumloop_configuration::apply::{ArchiveRequest, HandoverRequest};
+use quorumloop_configuration::apply::{ArchiveOrder, ArchiveRequest, HandoverRequest};
 use quorumloop_configuration::management::Handlers;
-use quorumloop_engine::Shard;
 use quorumloop_history::History;
-use quorumloop_wire::{NodeId, ShardId, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{LoopId, NodeId, QUORUM_SIZE, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 use std::time::Duration;
@@ -18,13 +17,17 @@ use std::time::Duration;
 /// For the requests about the other shards of the same generation.
 const BATCHING_DELAY: Duration = Duration::from_millis(50);
 
-/// The shard whose data is copied, or `None` for the loops without a shard.
-type Subject = Option<ShardId>;
+/// Whose data is copied.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Shard(ShardId),
+    RemovedLoops(ArchiveOrder),
+}
 
 #[derive(Clone, Default)]
 struct Progress {
     /// Of the replacement, or of the configuration for the loops without a shard.
-    generation: u32,
+    generation: Option<u32>,
     /// What the thread is doing, or why it has stopped; `None` once it has all.
     task: Option<String>,
     has_failed: bool,
@@ -43,27 +46,29 @@ struct Handover {
 }
 
 impl Handover {
-    /// Without `shards`, it updates the progress of the loops without a shard.
-    fn update_progress(&self, shards: &[&Shard], update: impl Fn(&mut Progress)) {
+    fn update_progress(&self, subjects: &[Subject], update: impl Fn(&mut Progress)) {
         let mut progress = self.progress.lock();
-        let subjects = shards.iter().map(|shard| Some(shard.id)).chain(shards.is_empty().then_some(None));
-        subjects.for_each(|subject| update(progress.entry(subject).or_default()));
+        subjects.iter().for_each(|subject| update(progress.entry(subject.clone()).or_default()));
     }
 
-    fn copy_data(&self, shards: &[&Shard], peers: &[NodeId]) -> Result<()> {
+    /// Without `loops`, it copies only those that have no shard.
+    fn copy_data(&self, subjects: &[Subject], loops: Vec<Range<LoopId>>, peers: &[NodeId]) -> Result<()> {
         self.services.wait_for_artifacts().context("cannot get the artifacts")?;
         let note_entries = |entry_count| {
             // A repetition after a failure is no progress until it gets further.
-            self.update_progress(shards, |progress| {
+            self.update_progress(subjects, |progress| {
                 if entry_count > progress.entry_count {
                     progress.entry_count = entry_count;
                     progress.task = Some(format!("copies the audit log, and has got {entry_count} entries"));
                 }
             });
         };
-        self.services.copy_audit_log(peers, note_entries).context("cannot copy the audit log")?;
+        // A faulty peer must not block its own removal. Any 3 members include 2 correct ones, but spares can be of any former shards.
+        let answer_count_min =
+            if loops.is_empty() { peers.len().saturating_sub(1) } else { QUORUM_SIZE.min(peers.len()) };
+        self.services.copy_audit_log(peers, answer_count_min, note_entries).context("cannot copy the audit log")?;
         let note_progress = |sample_count| {
-            self.update_progress(shards, |progress| {
+            self.update_progress(subjects, |progress| {
                 progress.window_count += 1;
                 progress.sample_count += sample_count;
                 let Progress { window_count, sample_count, .. } = *progress;
@@ -71,45 +76,50 @@ impl Handover {
                     Some(format!("copies the history, and has got {sample_count} samples in {window_count} windows"));
             });
         };
-        let loops = shards.iter().map(|shard| shard.loops.clone()).collect();
         self.history.copy_samples(loops, peers, note_progress).context("cannot copy the history")
     }
 
-    fn finish_progress(&self, shards: &[&Shard], result: Result<()>) {
+    fn finish_progress(&self, subjects: &[Subject], result: Result<()>) {
         let failure = result.err().map(|error| format!("{error:#}"));
-        self.update_progress(shards, |it| (it.has_failed, it.task) = (failure.is_some(), failure.clone()));
+        self.update_progress(subjects, |it| (it.has_failed, it.task) = (failure.is_some(), failure.clone()));
     }
 
     /// Shards with the same former members are copied together.
     fn copy_subjects(&self, subjects: &BTreeSet<Subject>) {
         let (configuration, node_id) = ((self.context.read_configuration)(), (self.context.read_node)().get_id());
         let mut shards_by_peers = BTreeMap::<_, Vec<_>>::new();
-        for shard in configuration.cluster.shards.iter().filter(|shard| subjects.contains(&Some(shard.id))) {
+        for shard in configuration.cluster.shards.iter().filter(|shard| subjects.contains(&Subject::Shard(shard.id))) {
             let Some(mut peers) = shard.find_former_members() else { continue };
             peers.retain(|&peer| peer != node_id && !configuration.get_node(peer).is_lost());
             peers.sort_unstable();
             shards_by_peers.entry(peers).or_default().push(shard);
         }
         for (peers, shards) in &shards_by_peers {
-            self.finish_progress(shards, self.copy_data(shards, peers));
+            let (subjects, loops): (Vec<_>, _) =
+                shards.iter().map(|it| (Subject::Shard(it.id), it.loops.clone())).unzip();
+            self.finish_progress(&subjects, self.copy_data(&subjects, loops, peers));
         }
-        if subjects.contains(&None) {
-            let replicas = configuration.nodes.iter().filter(|node| node.kind == NodeKind::Replica && !node.is_lost());
-            let spares = replicas.filter(|node| configuration.cluster.get_shards_of(node.id).next().is_none());
-            let running_spares = spares.filter(|node| configuration.fetch_stored_generation(node).is_ok());
-            let peers = Vec::from_iter(running_spares.map(|node| node.id));
-            // What only one replica has is unconfirmed.
-            self.finish_progress(
-                &[],
-                if peers.len() < WEAK_QUORUM_SIZE { Ok(()) } else { self.copy_data(&[], &peers) },
-            );
+        for subject in subjects {
+            let Subject::RemovedLoops(ArchiveOrder { spare_ids, .. }) = subject else { continue };
+            let subjects = std::slice::from_ref(subject);
+            let result = self.check_spares(spare_ids).and_then(|()| self.copy_data(subjects, Vec::new(), spare_ids));
+            self.finish_progress(subjects, result);
         }
+    }
+
+    /// Nothing is copied of a shard that the running generation still has.
+    fn check_spares(&self, spare_ids: &[NodeId]) -> Result<()> {
+        let configuration = (self.context.read_configuration)();
+        let is_spare = |&id| configuration.find_node(id).is_some() && !configuration.plan.needs_replica(id);
+        let generation = configuration.plan.generation;
+        ensure!(spare_ids.iter().all(is_spare), "it runs generation {generation}, which has other spares");
+        Ok(())
     }
 
     /// Returns the task of the copy for `generation`. The first call starts that copy, as does one after a failure.
     fn poll_copy(&self, subject: Subject, generation: u32, sender: &Sender<Subject>) -> Result<Option<String>> {
         let mut all_progress = self.progress.lock();
-        let progress = all_progress.entry(subject).or_default();
+        let (progress, generation) = (all_progress.entry(subject.clone()).or_default(), Some(generation));
         let is_new = progress.generation != generation;
         if is_new {
             let task = Some("copies the artifacts and the audit log".into());
@@ -139,14 +149,16 @@ pub fn start_service(
         }
     })?;
     let (archiver, archive_sender) = (handover.clone(), sender.clone());
-    handlers.add_handler(move |ArchiveRequest| {
-        archiver.poll_copy(None, (archiver.context.read_configuration)().plan.generation, &archive_sender)
+    handlers.add_handler(move |request: ArchiveRequest| {
+        let configuration = (archiver.context.read_configuration)();
+        let subject = Subject::RemovedLoops(request.open_order(&configuration)?);
+        archiver.poll_copy(subject, configuration.plan.generation, &archive_sender)
     });
     handlers.add_handler(move |HandoverRequest(shard_id)| {
         let node = (handover.context.read_node)();
         let shard = node.get_shards().find(|it| it.id == shard_id && it.find_incoming() == Some(node.get_id()));
         let member_generation = shard.with_context(|| format!("it does not join shard {shard_id}"))?.member_generation;
-        handover.poll_copy(Some(shard_id), member_generation, &sender)
+        handover.poll_copy(Subject::Shard(shard_id), member_generation, &sender)
     });
     Ok(())
 }

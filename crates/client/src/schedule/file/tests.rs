@@ -50,7 +50,7 @@ fn the_notations_of_spreadsheets_give_one_time() {
     for time in [
         "2027-01-18T14:05:00",
         "2027-01-18 13:05Z",
-        "2027-01-18 08:05:00-05:00",
+        "2027-01-18T08:05:00-05:00",
         "2027/1/18 14:05",
         "18.01.2027 14:05",
         "18.1.2027 14.05",
@@ -174,14 +174,15 @@ fn an_interval_is_not_read_as_an_offset() {
         &["08:00-0900"],
         &["00:00:00-05:00"],
         &["22:00:00-06:00"],
+        &["18:00:00-07:00"],
+        &["06:00:00-06:00"],
+        &["09:00-0500"],
     ] {
         let text = parse_day(times);
         assert!(text.starts_with("line 2:") && text.contains("interval"), "{times:?}: {text}");
     }
     assert_eq!(parse_day(&["03:00-05:00", "04:00-05:00"]), "2027-01-18T08:00:00Z; 2027-01-18T09:00:00Z");
-    for time in ["09:00 UTC-05:00", "09:00:00-05:00", "09:00:00-05", "09:00-0500"] {
-        assert_eq!(parse_day(&[time]), "2027-01-18T14:00:00Z", "{time}");
-    }
+    assert_eq!(parse_day(&["09:00 UTC-05:00"]), "2027-01-18T14:00:00Z");
     assert!(parse_times(&["2027-01-18T08:00-09:00", "2027-01-18T09:00-10:00"], None).contains("interval"));
     for times in [
         &["2027-01-18T08:00-08:15"][..],
@@ -199,6 +200,10 @@ fn an_interval_is_not_read_as_an_offset() {
         (None, "04:00:00", false),
         (Some("America/New_York"), "04:00:00", true),
         (None, "00:00:00", true),
+        (None, "08:05:00", true),
+        (None, "09:00:00", true),
+        (Some("America/New_York"), "09:00:00", true),
+        (Some("Europe/Berlin"), "09:00:00", false),
     ] {
         let options = FileOptions { time_zone: zone.map(|it| parse_time_zone(it).unwrap()), ..FileOptions::default() };
         let text = format!("{HEADER}\n2027-01-18 {time}-05:00;0;0;0");
