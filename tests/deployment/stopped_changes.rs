@@ -182,6 +182,18 @@ fn the_step_of_an_upgrade_needs_no_state_unless_a_range_narrows_and_names_the_un
 }
 
 #[test]
+#[should_panic(expected = "the library is accepted although it refuses the loop's parameters")]
+fn known_issue_the_step_of_an_upgrade_refuses_a_library_whose_code_refuses_the_values_of_a_set() {
+    let mut site = Site::start_integrators(1, "");
+    site.run_command("set --all gain=70", 0);
+    site.compile_library("strict", &SOURCE.replace("<= parameters[LIMIT] ?", "<= 50 ?"));
+    site.stop_remote_nodes();
+    site.edit_configuration("libfirst.so", "libstrict.so");
+    let output = site.create_command("apply --keep everything --from former.toml").output().unwrap();
+    assert!(!output.status.success(), "the library is accepted although it refuses the loop's parameters");
+}
+
+#[test]
 fn an_earlier_conversion_concerns_only_the_loops_whose_parameters_are_edited() {
     let mut site = Site::start_scaling_integrators("gain = 2");
     site.stop_remote_nodes();
