@@ -52,7 +52,8 @@ Dropping outdated `STATUS`es and `RELAY`s undecoded gained nothing in 48 simulat
 
 ## What remains
 
-The median stall now keeps the limit up to a median latency of about 55% of the period, and single stalls do not. At 512 loops and 1.7 ms, where some runs miss without a stall, 18 of 43 cost over 4 further
+The independent test raises the median latency to 45, 50 and 55% of the period. In three runs of the last builds, the median stall of 20 periods kept the limit at 45%, and in two of them it failed at a higher load.
+Single stalls exceed it from about 45% on. At 512 loops and 1.7 ms, where some runs miss without a stall, 18 of 43 cost over 4 further
 periods, and 4 over 100. The traced ones had a ballot in every loop, which takes the shard about 8 periods. Stalls of 50 periods cost 5 to 7 further ones on a simulated worker with that latency.
 
 With all rules and 350 loops, one run each had at most 2 further periods for N = 20, 4 for N = 50 and 7 for N = 100. Beside `random_lies`, 200 loops and N = 50 still cost 1 to 27. That was not traced.

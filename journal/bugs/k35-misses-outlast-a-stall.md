@@ -8,6 +8,8 @@
 
 **Fix.** Checkpoints that a stall makes due take turns, the readings are hashed together, and a resumed loop waits for its peers. [resumed-replica](../resumed-replica.md) has each rule's gain, and the loads at which single stalls still cost more.
 
+**It is only narrowed:** the independent test passed in one run of three, and otherwise failed at a median latency of 50 or 55% of the period.
+
 **Tests.** `resumption.rs` in the crate `protocol` has one per rule, and `stall_recovery.rs` the limit in virtual time.
 
 **Cost.** In a large stalled shard, the last slot is certified after 8 to 15 periods instead of 5.
