@@ -7,6 +7,7 @@ An independent test of this release's changes found it. The other node refused t
 **Fix.** The nodes [exchange their trips while they run](../applied-trips.md#pairs).
 
 **Tests.** `no_outage_of_one_node_stops_its_partner_and_the_partner_tells_it_the_open_trip` and `an_actuator_node_that_was_paused_during_two_trips_learns_the_last_from_its_running_partner`.
+`a_history_in_an_unsigned_request_does_not_end_a_kept_trip` shows that only the signed response counts.
 
 **Cost.** Two requests per change of the trips, and up to 20 a second while a node refuses a state or its partner lacks a change.
 

@@ -227,28 +227,34 @@ impl Request for UncheckedTripRequest {
     type Response = Value;
 }
 
+/// Returns what the actuator node `name` keeps of loop 0. The request has `histories`.
+fn fetch_history(site: &Site, name: &str, histories: Value) -> TripHistory {
+    let configuration = site.read_configuration();
+    let request = UncheckedTripRequest(json!({ "has_news": true, "restore_id": 0, "histories": histories }));
+    let node = configuration.get_node_by_name(name).unwrap();
+    let mut report = None;
+    wait_until("the trip report", || {
+        report = send_request(&configuration, node, &request, Duration::from_secs(10)).ok();
+        report.is_some()
+    });
+    TripHistory::from_bits(report.unwrap()["histories"]["0"].as_u64().unwrap_or(0))
+}
+
 #[test]
 fn a_history_in_an_unsigned_request_does_not_end_a_kept_trip() {
     let mut site = Site::start_with_pairs();
-    let configuration = site.read_configuration();
-    let fetch_history = |histories: Value| {
-        let request = UncheckedTripRequest(json!({ "has_news": true, "restore_id": 0, "histories": histories }));
-        let node = configuration.get_node_by_name("actuator0").unwrap();
-        let report = send_request(&configuration, node, &request, Duration::from_secs(30)).unwrap();
-        TripHistory::from_bits(report["histories"]["0"].as_u64().unwrap_or(0))
-    };
     site.run_command("trip --all", 0);
-    wait_until("the kept trip", || fetch_history(json!({})).is_tripped());
+    wait_until("the kept trip", || fetch_history(&site, "actuator0", json!({})).is_tripped());
     // A quorum or the partner would otherwise bring the trip back.
     site.stop_replicas(Signal::KILL);
     site.stop_node("actuator1", Signal::KILL);
-    let tripped = fetch_history(json!({}));
+    let tripped = fetch_history(&site, "actuator0", json!({}));
     let reset_bits = tripped.to_bits() & !TripHistory::new(0, true, [0, 0]).to_bits();
     let count_outputs = || site.read_outputs().len();
-    fetch_history(json!({ "0": reset_bits }));
+    fetch_history(&site, "actuator0", json!({ "0": reset_bits }));
     let output_count = count_outputs();
     wait_until("10 more periods", || count_outputs() >= output_count + 10);
-    assert_eq!(fetch_history(json!({})), tripped);
+    assert_eq!(fetch_history(&site, "actuator0", json!({})), tripped);
 }
 
 #[test]
@@ -256,7 +262,7 @@ fn a_node_that_returns_after_a_restore_and_a_later_change_stops_neither_node() {
     let mut site = Site::start_with_pairs();
     site.run_command("backup backup", 0);
     site.run_command("trip --all", 0);
-    site.wait_for_applications();
+    wait_until("the kept trip", || fetch_history(&site, "actuator1", json!({})).is_tripped());
     site.stop_node("actuator1", Signal::TERM);
     site.run_command("restore backup --allow-restart", 1);
     site.stop_replicas(Signal::TERM);
@@ -273,14 +279,16 @@ fn a_node_that_returns_after_a_restore_and_a_later_change_stops_neither_node() {
     site.run_command("apply", 1);
     assert!(!has_start_state(&site));
 
+    let mut expected = TripHistory::default();
+    wait_until("the applied reset", || {
+        expected = fetch_history(&site, "actuator0", json!({}));
+        !expected.is_tripped()
+    });
     site.start_real_node("actuator1");
-    for name in &DEVICE_NAMES[..2] {
-        let other_name = DEVICE_NAMES[usize::from(*name == "actuator0")];
-        site.wait_for_applications();
-        site.stop_node(other_name, Signal::TERM);
-        site.wait_for_applications();
-        site.start_real_node(other_name);
-    }
+    wait_until("the restored history", || fetch_history(&site, "actuator1", json!({})) == expected);
+    assert_eq!(fetch_history(&site, "actuator0", json!({})), expected);
+    site.stop_node("actuator0", Signal::TERM);
+    site.wait_for_applications();
 }
 
 #[test]

@@ -163,6 +163,21 @@ fn a_site_returns_from_a_power_loss_after_a_reset_and_a_trip_that_its_actuator_n
 }
 
 #[test]
+fn an_actuator_node_that_has_stopped_during_two_distant_trips_accepts_the_reset_of_the_second() {
+    let mut site = Site::start_breaker_at_power();
+    site.trip_loop();
+    site.stop_node("actuator0", Signal::TERM);
+    ["reset --all", "trip --all", "reset --all", "trip --all"].iter().for_each(|it| _ = site.run_command(it, 0));
+    let output_count = site.read_outputs().len();
+    site.start_real_node("actuator0");
+    wait_until("the trip", || site.read_outputs()[output_count..].iter().any(|output| output.0 == "applied"));
+    site.stop_node("actuator0", Signal::TERM);
+    ["reset --all", "dispatch --all power=300 mode=0"].iter().for_each(|it| _ = site.run_command(it, 0));
+    site.start_real_node("actuator0");
+    site.wait_for_applied_setpoints("300 0");
+}
+
+#[test]
 fn an_actuator_node_that_has_missed_a_restore_and_its_reset_applies_the_restored_state() {
     restore_without_actuator_node(0);
 }
