@@ -9,6 +9,8 @@ After a power loss, the first replica's disk is still that of epoch 1, so it sig
 
 **Fix.** The 3 reports must be of one epoch, as they already had to be of one generation of the members. A report counts only if the saved state is of the replica's certified epoch and past its `RESET`, whose state still names the epoch before.
 
+That condition [failed beside frequent epochs](lineage-2-trip-unsaved-between-epochs.md), and is replaced.
+
 **Test.** `the_three_reports_of_a_success_are_of_one_epoch`, and a seeded bug in `scripts/check-model`.
 
 **Cost.** If a new epoch starts while a client waits, the confirmation takes until the replicas have saved its first checkpoint, which they do at once.

@@ -6,7 +6,7 @@ use quorumloop_configuration::management::Request;
 use quorumloop_controller::commands::{Action, Command, CommandState, get_state_size};
 use quorumloop_controller::{COMMAND_FIELD_COUNT_MAX, LoopTime};
 use quorumloop_engine::CommandStatus;
-use quorumloop_wire::{ClusterId, LoopId, Period, QUORUM_SIZE, ShardId, Time, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{ClusterId, Epoch, LoopId, Period, QUORUM_SIZE, ShardId, Time, WEAK_QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use zerocopy::{FromBytes, IntoBytes};
@@ -14,6 +14,8 @@ use zerocopy::{FromBytes, IntoBytes};
 const SIGNATURE_CONTEXT: &[u8] = b"quorumloop command 4";
 /// The most loops in one request, which keeps it and its response below the size limits of the management channel.
 pub(super) const BATCH_SIZE_MAX: usize = 704;
+/// No correct replica reports more.
+const SAVED_EPOCH_COUNT_MAX: usize = 4;
 
 pub(super) fn check_batch_size(loop_count: usize) -> Result<()> {
     ensure!(loop_count <= BATCH_SIZE_MAX, "the request has {loop_count} loops, expected at most {BATCH_SIZE_MAX}");
@@ -74,6 +76,8 @@ pub(super) struct EncodedView {
     member_generation: u32,
     #[serde(default)]
     last_executed_change: Option<Period>,
+    #[serde(default)]
+    saved_epochs: Vec<Epoch>,
 }
 
 /// One replica's claim about a loop's commands.
@@ -91,6 +95,8 @@ pub(super) struct LoopView {
     pub member_generation: u32,
     /// See [`CommandStatus::last_executed_change`].
     pub last_executed_change: Option<Period>,
+    /// See [`CommandStatus::list_saved_epochs`]. If it is empty, the report fits any epoch.
+    pub saved_epochs: Vec<Epoch>,
 }
 
 /// Returns the newest of `views` that at least `count` of them equal.
@@ -119,9 +125,8 @@ pub(super) fn find_shared_view<'a>(
 }
 
 impl EncodedView {
-    pub fn new(
-        CommandStatus { certified, saved_bytes, member_generation, last_executed_change, .. }: &CommandStatus,
-    ) -> Option<Self> {
+    pub fn new(status: &CommandStatus) -> Option<Self> {
+        let CommandStatus { certified, saved_bytes, member_generation, last_executed_change, .. } = status;
         let trim_zeros =
             |bytes: &[u8]| bytes[..bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)].to_vec();
         let is_saved = *saved_bytes == certified.bytes;
@@ -135,6 +140,7 @@ impl EncodedView {
             is_epoch_start: certified.is_epoch_start,
             member_generation: *member_generation,
             last_executed_change: *last_executed_change,
+            saved_epochs: status.list_saved_epochs(),
         })
     }
 
@@ -149,6 +155,7 @@ impl EncodedView {
             is_epoch_start: self.is_epoch_start,
             member_generation: self.member_generation,
             last_executed_change: self.last_executed_change,
+            saved_epochs: self.saved_epochs.into_iter().take(SAVED_EPOCH_COUNT_MAX).collect(),
             time: LoopTime::read_from_bytes(&self.time).ok()?,
             certified: decode_commands(self.certified)?,
             saved: if self.is_saved { None } else { Some(decode_commands(self.saved)?.into()) },
@@ -225,6 +232,7 @@ mod tests {
             is_epoch_start: false,
             member_generation: 0,
             last_executed_change: Default::default(),
+            saved_epochs: Vec::new(),
         }
     }
 

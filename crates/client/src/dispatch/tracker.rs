@@ -55,11 +55,17 @@ struct ReplicaView {
     needs_resubmission: bool,
     verdict: Option<Verdict>,
     saved_effect: Option<Effect>,
-    /// The generation of the members and the epoch in which it has last reported `saved_effect`.
-    saved_in: (u32, Period),
+    /// [`LoopView::member_generation`] and [`LoopView::saved_epochs`] of its last report of `saved_effect`.
+    member_generation: u32,
+    saved_epochs: Vec<Period>,
 }
 
 impl ReplicaView {
+    /// Orders the reports of `saved_effect`.
+    fn get_report_order(&self) -> (u32, Option<&Period>) {
+        (self.member_generation, self.saved_epochs.last())
+    }
+
     fn find_refusal(&self) -> Option<&Refusal> {
         self.answer.as_ref()?.as_ref()
     }
@@ -217,7 +223,7 @@ impl Tracker {
         let awaits_start = self.attempt.as_ref().is_some_and(|attempt| attempt.distant_period.is_none());
         let is_saved = view.saved_effect.is_some_and(|effect| effect != Effect::Pending || !awaits_start)
             && view.verdict == view.saved_effect.map(Verdict::Accepted)
-            && self.views.iter().all(|other| other.saved_in <= view.saved_in);
+            && self.views.iter().all(|other| other.get_report_order() <= view.get_report_order());
         (self.result.is_none() && !is_saved)
             .then(|| view.polled_at.map_or(due_at[0], |at| due_at[0].max(at + interval)))
     }
@@ -240,11 +246,10 @@ impl Tracker {
             let has_effect = matches!(view.verdict, Some(Verdict::Accepted(effect)) if effect != Effect::Pending);
             view.verdict = if verdict == Verdict::Unknown && has_effect { view.verdict } else { Some(verdict) };
             let saved = state.saved.as_deref().unwrap_or(&state.certified);
-            // The state of a `RESET` names the epoch before, so the disk's epoch is known only after the first checkpoint.
-            let has_known_epoch = !state.is_epoch_start && saved.epoch == state.certified.epoch;
             let saved_effect = saved.find_effect(command.compute_receipt_id());
-            if saved_effect.is_some() && has_known_epoch {
-                (view.saved_effect, view.saved_in) = (saved_effect, (state.member_generation, saved.epoch));
+            if saved_effect.is_some() {
+                (view.saved_effect, view.member_generation) = (saved_effect, state.member_generation);
+                view.saved_epochs.clone_from(&state.saved_epochs);
             }
             let is_missing = command.is_immediate_trip() && matches!(verdict, Verdict::Open | Verdict::Unknown);
             if is_missing && now >= *view.resubmitted_at.get_or_insert(now) + RESUBMISSION_INTERVAL {
@@ -540,16 +545,30 @@ impl Tracker {
         (is_repeatable || now >= deadline).then_some(true)
     }
 
+    /// Returns the effect that 3 replicas have saved, and have held in one epoch and one generation of the members.
+    fn find_saved_effect(&self) -> Option<Effect> {
+        // An incoming member has only what 3 of the former ones had saved before they acknowledged its replacement.
+        // An epoch between those of two reports may lack the command, and outranks the earlier disk.
+        let count_reports = |view: &ReplicaView, epoch: &Period| {
+            let is_equal = |other: &&ReplicaView| {
+                (other.saved_effect, other.member_generation) == (view.saved_effect, view.member_generation)
+                    && (other.saved_epochs.is_empty() || other.saved_epochs.contains(epoch))
+            };
+            self.views.iter().filter(is_equal).count()
+        };
+        let has_quorum = |view: &&ReplicaView| {
+            view.saved_epochs.iter().chain([&0]).any(|epoch| count_reports(view, epoch) >= QUORUM_SIZE)
+        };
+        self.views.iter().filter(has_quorum).find_map(|view| view.saved_effect)
+    }
+
     fn find_outcome(&mut self, now: Instant, extension: Duration) -> Option<Outcome> {
         let verdicts = self.views.each_ref().map(|view| view.verdict);
         let effects = verdicts.iter().filter_map(|verdict| match verdict {
             Some(Verdict::Accepted(effect)) => Some(*effect),
             _ => None,
         });
-        // An incoming member has only what 3 of the former ones had saved before they acknowledged its replacement.
-        // An epoch between those of two reports may lack the command, and outranks the earlier disk.
-        let reports = self.views.iter().filter_map(|view| Some((view.saved_effect?, view.saved_in)));
-        let saved_effect = find_shared_value(reports, QUORUM_SIZE).map(|(effect, _)| effect);
+        let saved_effect = self.find_saved_effect();
         let distant_period = self.attempt.as_ref()?.distant_period;
         let is_final = |effect: &Effect| *effect != Effect::Pending || distant_period.is_some();
         let shared_effect = find_shared_value(effects.clone().filter(is_final), WEAK_QUORUM_SIZE);

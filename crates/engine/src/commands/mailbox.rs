@@ -7,7 +7,7 @@ use quorumloop_controller::commands::{
     Command, CommandState, NO_SIGNER, RowDemand, Schedule, SignerId, Verdict, get_frame_size, get_state_size,
 };
 use quorumloop_controller::{ArtifactHash, LoopTime, Program};
-use quorumloop_wire::{Certificate, LoopId, NodeId, Period};
+use quorumloop_wire::{Certificate, Epoch, LoopId, NodeId, Period};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst};
@@ -52,6 +52,12 @@ pub struct CommandStatus {
     pub certified: CommandSnapshot,
     /// The command part of the certified state that is on the replica's disk.
     pub saved_bytes: Vec<u8>,
+    /// That of the certificate on the disk. The state of a `RESET` names the epoch before.
+    pub saved_epoch: Epoch,
+    /// That of the certified commands.
+    pub version: u64,
+    /// The first epochs in which this process has had a certificate with `version`, or 0.
+    pub version_epochs: [Epoch; 3],
     /// The [`Shard::member_generation`] in which the replica runs. Only 3 reports of one confirm a command.
     pub member_generation: u32,
     /// The replica has executed no step after this period that accepted a command, not even one that a new epoch has lost. That
@@ -60,6 +66,24 @@ pub struct CommandStatus {
 }
 
 impl CommandStatus {
+    /// Returns the epochs in which the replica has had a certificate with the saved commands, and since which it has kept them.
+    /// The last is that of its disk.
+    pub fn list_saved_epochs(&self) -> Vec<Epoch> {
+        let saved_version = CommandState::decode(&self.saved_bytes).map(|commands| commands.get_base().version);
+        let is_saved = |epoch: &Epoch| saved_version == Some(self.version) && (1..self.saved_epoch).contains(epoch);
+        self.version_epochs.into_iter().filter(is_saved).chain([self.saved_epoch]).collect()
+    }
+
+    /// Notes that a certificate of `epoch` has the commands of `version`.
+    pub(super) fn note_certified_version(&mut self, version: u64, epoch: Epoch) {
+        if std::mem::replace(&mut self.version, version) != version {
+            self.version_epochs.fill(0);
+        }
+        if let Some(entry) = self.version_epochs.iter_mut().find(|entry| [0, epoch].contains(entry)) {
+            *entry = epoch;
+        }
+    }
+
     /// True if the certified state shows that the loop has accepted a command.
     pub fn has_accepted_command(&self) -> bool {
         self.certified.decode_commands().is_some_and(|commands| !commands.receipts.is_empty())
@@ -108,6 +132,10 @@ impl CommandTables {
         let kept = if let Some(hash) = kept_hash { Some(&**schedules.get(&hash)?) } else { None };
         Some(Command::from_rows(id, schedules.get(&hash)?.get_window_after(kept, time)))
     }
+}
+
+pub(super) fn read_epoch(certificate: &[u8]) -> Epoch {
+    Certificate::parse_checkpoint(certificate).map_or(0, |checkpoint| checkpoint.id.epoch)
 }
 
 fn lock_table<Table>(table: &RwLock<Table>) -> RwLockWriteGuard<'_, Table> {
@@ -313,7 +341,7 @@ impl CommandMailbox {
         {
             let mut status = shard.lock_status(index);
             status.certified.copy_state(&self.cluster.program, period, true, state);
-            status.saved_bytes = status.certified.bytes.clone();
+            (status.saved_bytes, status.saved_epoch) = (status.certified.bytes.clone(), read_epoch(certificate));
         }
     }
 
@@ -321,10 +349,10 @@ impl CommandMailbox {
     pub(crate) fn note_saved_certificates<'a>(&self, find_certificate: impl Fn(LoopId) -> Option<&'a [u8]>) {
         for shard in &self.shards {
             for (index, loop_id) in shard.loops.clone().enumerate() {
-                let Some(saved) = find_certificate(loop_id).and_then(|bytes| self.find_commands(loop_id, bytes)) else {
-                    continue;
-                };
+                let Some(certificate) = find_certificate(loop_id) else { continue };
+                let Some(saved) = self.find_commands(loop_id, certificate) else { continue };
                 let mut status = shard.lock_status(index);
+                status.saved_epoch = read_epoch(certificate);
                 if status.saved_bytes != saved {
                     saved.clone_into(&mut status.saved_bytes);
                     drop(status);
@@ -337,5 +365,24 @@ impl CommandMailbox {
     fn find_commands<'a>(&self, loop_id: LoopId, certificate: &'a [u8]) -> Option<&'a [u8]> {
         let state = Certificate::parse(certificate).ok()?.state;
         self.cluster.has_current_binding(loop_id, state).then(|| self.cluster.program.get_command_bytes(state))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_saved_epochs_start_with_the_last_change_to_the_saved_version() {
+        let (commands, mut saved_bytes) = (CommandState::default(), vec![0; get_state_size(1)]);
+        commands.encode(&mut saved_bytes);
+        let version = commands.get_base().version;
+        let mut status = CommandStatus { saved_bytes, saved_epoch: 5, ..CommandStatus::default() };
+        let certificates = [(version, 1), (version, 3), (version + 1, 3), (version, 4), (version + 1, 6), (version, 7)];
+        let epochs = certificates.map(|(version, epoch)| {
+            status.note_certified_version(version, epoch);
+            status.list_saved_epochs()
+        });
+        assert_eq!(epochs, [&[1, 5][..], &[1, 3, 5], &[5], &[4, 5], &[5], &[5]]);
     }
 }

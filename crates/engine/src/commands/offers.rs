@@ -240,7 +240,13 @@ impl CommandOffers {
         let hash = xxh3_64(program.get_command_bytes(state));
         let mut has_new_command = false;
         match self.mailbox.statuses[index].try_lock() {
-            Ok(mut status) => status.certified.copy_state(program, period, is_reset, state),
+            Ok(mut status) => {
+                status.certified.copy_state(program, period, is_reset, state);
+                if hash != commands.certified_hash || is_reset {
+                    let version = program.get_command_state(state).get_base().version;
+                    status.note_certified_version(version, super::mailbox::read_epoch(certificate));
+                }
+            }
             Err(_) if hash != commands.certified_hash || is_reset => return false,
             Err(_) => {}
         }

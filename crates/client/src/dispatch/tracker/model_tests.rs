@@ -194,6 +194,7 @@ impl Model {
                     saved: (replica != LIAR).then(|| saved.commands.clone().into()),
                     is_epoch_start: false,
                     member_generation: 0,
+                    saved_epochs: Vec::from_iter((replica != LIAR).then_some(saved.commands.epoch)),
                     last_executed_change: if replica == LIAR { Some(1) } else { *last_executed_change },
                 };
                 tracker.store_state(replica, Some(view), now);

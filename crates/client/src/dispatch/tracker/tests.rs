@@ -17,6 +17,7 @@ fn create_view(certified: &CommandState, saved: &CommandState, period: Period) -
         is_epoch_start: false,
         member_generation: 0,
         last_executed_change: None,
+        saved_epochs: vec![1],
         time: LoopTime::default(),
         certified: certified.clone(),
         saved: Some(saved.clone().into()),
@@ -147,24 +148,30 @@ fn the_three_reports_of_a_success_are_of_one_epoch() {
     let now = Instant::now();
     let ((mut tracker, command), mut first) = (create_tracker(create_request(), now), CommandState::default());
     apply_command(&mut first, &command);
-    let later = &CommandState { epoch: FIRST_PERIOD + 100, ..first.clone() };
-    let reports = [
-        (0, &first, &first, false),
-        (1, &first, &first, true),
-        (2, later, &first, false),
-        (3, &first, &first, false),
-        (1, later, later, false),
-        (2, later, later, false),
-        (0, later, later, false),
-    ];
-    let outcomes = reports.map(|(replica, certified, saved, is_epoch_start)| {
+    let reports = [(0, 1), (1, 2), (2, 1), (3, 3), (2, 3), (0, 3)];
+    let outcomes = reports.map(|(replica, epoch)| {
         assert!(tracker.find_poll_time(replica, now).is_some());
-        let view = create_view(certified, saved, later.epoch).map(|view| LoopView { is_epoch_start, ..view });
+        let view = create_view(&first, &first, FIRST_PERIOD).map(|view| LoopView { saved_epochs: vec![epoch], ..view });
         tracker.store_state(replica, view, now);
         find_outcome(&mut tracker, now)
     });
     assert_eq!(outcomes.iter().position(Option::is_some), Some(reports.len() - 1), "{outcomes:?}");
     assert!(matches!(outcomes.last(), Some(Some(Outcome::InEffect { .. }))), "{outcomes:?}");
+}
+
+#[test]
+fn disks_that_lag_by_epochs_confirm_a_command_that_their_replicas_have_held_in_one() {
+    for (last_epochs, is_confirmed) in [(vec![2, 5], true), (vec![1, 5], false)] {
+        let now = Instant::now();
+        let ((mut tracker, command), mut saved) = (create_tracker(create_request(), now), CommandState::default());
+        apply_command(&mut saved, &command);
+        let certified = CommandState { epoch: FIRST_PERIOD + 100, ..saved.clone() };
+        for (replica, saved_epochs) in [vec![1, 2, 3], vec![2, 4], last_epochs].into_iter().enumerate() {
+            let view = create_view(&certified, &saved, certified.epoch);
+            tracker.store_state(replica, view.map(|view| LoopView { saved_epochs, is_epoch_start: true, ..view }), now);
+        }
+        assert_eq!(matches!(find_outcome(&mut tracker, now), Some(Outcome::InEffect { .. })), is_confirmed);
+    }
 }
 
 #[test]
