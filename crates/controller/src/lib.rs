@@ -47,8 +47,8 @@ pub use deferred_optimization::{DeferredOptimization, defer_optimization};
 pub use isolation::{INITIALIZATION_TIMEOUT, StepRunner, start_fork_server};
 pub use library::{LIBRARY_MAGIC, LibraryError, MODULE_MAGIC};
 pub use loop_time::{
-    CLOCK_TOLERANCE, COARSE_RESOLUTION, LoopTime, OFFSET_TOLERANCE, SetTimeError, TimeOffer, TimeSource, UTC_MAX,
-    UtcInterval,
+    CLOCK_TOLERANCE, COARSE_RESOLUTION, FINE_RESOLUTION, LoopTime, OFFSET_TOLERANCE, SetTimeError, TimeOffer,
+    TimeSource, UTC_MAX, UtcInterval,
 };
 #[cfg(feature = "modules")]
 pub use module::ModuleCache;

@@ -15,6 +15,9 @@ pub const OFFSET_TOLERANCE: i64 = 1_000_000_000;
 /// The resolution of the offers with which replicas agree although their clocks differ by hundreds of milliseconds.
 pub const COARSE_RESOLUTION: i64 = 1_000_000_000;
 
+/// The resolution of all other offers.
+pub const FINE_RESOLUTION: i64 = 100_000_000;
+
 /// The year 2116. Later times are refused, so that no sum of a time and a duration overflows.
 pub const UTC_MAX: i64 = 1 << 62;
 
@@ -91,6 +94,15 @@ impl TimeOffer {
     /// Rounds `offset` to the nearest multiple of `resolution`, so that replicas whose clocks differ slightly agree.
     pub fn new(offset: i64, resolution: i64) -> Self {
         Self { offset: offset.saturating_add(resolution / 2).div_euclid(resolution).saturating_mul(resolution).into() }
+    }
+
+    /// Returns an offer that raises an offset from the replicas even within [`OFFSET_TOLERANCE`]. One further nanosecond marks it.
+    pub fn new_advance(offset: i64) -> Self {
+        Self { offset: Self::new(offset, FINE_RESOLUTION).offset.get().saturating_add(1).into() }
+    }
+
+    fn is_advance(self) -> bool {
+        self.offset.get().rem_euclid(FINE_RESOLUTION) == 1
     }
 }
 
@@ -190,7 +202,9 @@ impl LoopTime {
         let offset = offer.offset.get();
         let is_confirmed =
             self.find_offset().is_some_and(|present| present.abs_diff(offset) <= OFFSET_TOLERANCE as u64);
-        if is_confirmed && !self.may_have_coarse_offset() {
+        // Only forward, so that two pairs of replicas cannot move the time to and fro.
+        let is_advance = offer.is_advance() && self.get_source() == TimeSource::Replicas && offset > self.offset.get();
+        if is_confirmed && !self.may_have_coarse_offset() && !is_advance {
             self.source = TimeSource::Replicas as u8;
             return None;
         }
@@ -322,6 +336,16 @@ mod tests {
         time.set_time((PERIOD, TICK), PERIOD, PERIOD_NS, false).unwrap();
         assert_eq!(time.accept_offer(create_offer(OFFSET_TOLERANCE), PERIOD, PERIOD_NS, true), None);
         assert_eq!((time.find_offset(), time.get_source()), (Some(0), TimeSource::Replicas));
+    }
+
+    #[test]
+    fn an_advance_within_the_tolerance_only_raises_the_offset_and_moves_no_entry() {
+        let (mut time, offset) = (LoopTime::default(), 3 * FINE_RESOLUTION);
+        let mut accept_offer = |offer| (time.accept_offer(offer, PERIOD, PERIOD_NS, true), time.find_offset().unwrap());
+        assert_eq!(accept_offer(create_offer(offset)), (Some(0), offset));
+        assert_eq!(accept_offer(create_offer(2 * offset)), (None, offset));
+        assert_eq!(accept_offer(TimeOffer::new_advance(0)), (None, offset));
+        assert_eq!(accept_offer(TimeOffer::new_advance(2 * offset)), (Some(0), 2 * offset + 1));
     }
 
     #[test]

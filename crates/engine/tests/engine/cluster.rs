@@ -36,6 +36,8 @@ pub struct Faults {
     /// The controller fails in every step, which the states then show.
     pub has_failing_controller: bool,
     pub clock_ahead: Option<NodeId>,
+    /// What all clocks gain on the hardware's in each poll interval.
+    pub slew_ns: Time,
 }
 
 impl Default for Faults {
@@ -52,6 +54,7 @@ impl Default for Faults {
             has_non_finite_setpoints: false,
             has_failing_controller: false,
             clock_ahead: None,
+            slew_ns: 0,
         }
     }
 }
@@ -65,6 +68,10 @@ struct Link {
 #[derive(Default)]
 struct World {
     now: Time,
+    /// The part of `now` that is from a slew.
+    clock_lead: Time,
+    /// The last one that replica 0 has queued for its disk, in loop 0.
+    certificate: Vec<u8>,
     /// By sender and recipient.
     links: HashMap<(NodeId, NodeId), Link>,
     blocks: Vec<Vec<u8>>,
@@ -86,6 +93,10 @@ impl Host for TestHost<'_> {
     fn read_clock(&mut self) -> Clock {
         let error = if self.faults.clock_ahead == Some(self.node_id) { HOUR } else { 0 };
         Clock { now: self.world.now + 1000 * HOUR + error, monotonic: self.world.now + error }
+    }
+
+    fn read_clock_lead(&mut self) -> Time {
+        self.world.clock_lead
     }
 
     fn poll_links(&mut self, _: ShardId) -> LinkSet {
@@ -120,7 +131,10 @@ impl Host for TestHost<'_> {
         opt_out(|| self.world.blocks.push(block.into()));
     }
 
-    fn save_certificate(&mut self, _: LoopId, _: &[u8]) -> bool {
+    fn save_certificate(&mut self, loop_id: LoopId, certificate: &[u8]) -> bool {
+        if (self.node_id, loop_id) == (0, 0) {
+            opt_out(|| self.world.certificate = certificate.into());
+        }
         true
     }
 
@@ -311,6 +325,16 @@ impl TestCluster {
         }
     }
 
+    /// Completes a write of replica 0, and returns its status of loop 0.
+    pub fn write_certificate(&self) -> CommandStatus {
+        self.nodes[&0].note_saved_certificates(|loop_id| (loop_id == 0).then_some(&self.world.certificate[..]));
+        self.nodes[&0].command_mailbox.read_status(0).unwrap()
+    }
+
+    pub fn read_wall_time(&self) -> Time {
+        self.world.now + 1000 * HOUR
+    }
+
     pub fn allocate_standbys(&mut self) {
         self.world.deferred_allocations.drain(..).for_each(|allocate| allocate());
     }
@@ -322,7 +346,8 @@ impl TestCluster {
 
     pub fn run_for(&mut self, duration: Time, faults: &Faults) {
         for _ in 0..duration / POLL_INTERVAL {
-            self.world.now += POLL_INTERVAL;
+            self.world.now += POLL_INTERVAL + faults.slew_ns;
+            self.world.clock_lead += faults.slew_ns;
             for (node_id, workers) in
                 (0..).zip(&mut self.workers).filter(|&(node_id, _)| faults.paused != Some(node_id))
             {

@@ -1,6 +1,7 @@
 mod actuator;
 mod allocation;
 mod cluster;
+mod command_status;
 mod device_input;
 mod device_links;
 mod isolated_devices;

@@ -19,6 +19,12 @@ impl Timeline {
         wall.monotonic >= self.slew.check_at
     }
 
+    /// True if the timeline has lost time against the wall clock through a forward slew, at or after the monotonic time `since`.
+    #[inline]
+    pub fn has_subtracted_slew(&self, since: Time) -> bool {
+        self.slew.subtracted_at.is_some_and(|time| time >= since)
+    }
+
     /// `lead` is the monotonic clock minus a clock that no time service adjusts.
     pub fn store_clock_lead(&mut self, lead: Time, wall: Clock) {
         let (timing, now) = (self.timing, wall.monotonic);
@@ -38,7 +44,7 @@ impl Timeline {
         // A larger gain is the time for which the host was suspended, which the timeline must count.
         if self.is_replica() && (1..=duration / SLEW_DIVISOR_MIN).contains(&slew) {
             // An actuator node counts no vote of a replica that is ahead. This restores the time that it knows, so the id stays.
-            self.offset -= slew;
+            (self.offset, self.slew.subtracted_at) = (self.offset - slew, Some(now));
             self.bounds.widen_answers(slew);
         } else if self.is_replica() {
             // The other nodes cannot measure this slew, so they must ask again.

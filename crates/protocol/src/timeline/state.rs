@@ -59,6 +59,8 @@ pub struct SlewState {
     pub check_at: Time,
     /// The last measurement has shown a slew.
     pub is_slewed: bool,
+    /// When a gain was last subtracted from the offset.
+    pub subtracted_at: Option<Time>,
     /// The time and the clock's lead from which the slew counts.
     pub reference: Option<(Time, Time)>,
 }

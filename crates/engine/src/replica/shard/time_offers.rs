@@ -7,11 +7,12 @@ use crate::timeline::find_clock_error_bound;
 use crate::visit_log::Choices;
 use crate::{Host, Node};
 use quorumloop_controller::commands::Command;
-use quorumloop_controller::{COARSE_RESOLUTION, COMMAND_SOURCE, OFFSET_TOLERANCE, TimeOffer};
+use quorumloop_controller::{COARSE_RESOLUTION, COMMAND_SOURCE, FINE_RESOLUTION, OFFSET_TOLERANCE, TimeOffer};
 use quorumloop_protocol::{Clock, LoopSet, Replica};
 use quorumloop_wire::{LoopId, Sample, Time};
 
-const FINE_RESOLUTION: Time = 100_000_000;
+/// For this long after a forward slew, a replica offers what the timeline has lost by it. Its clock's error bound falls only then.
+const ADVANCE_DURATION: Time = 120_000_000_000;
 /// The resolution of successive offers. Clocks that straddle a boundary of the first agree in the last, whose boundaries differ.
 const RESOLUTIONS: [Time; 4] = [FINE_RESOLUTION, FINE_RESOLUTION, FINE_RESOLUTION, COARSE_RESOLUTION];
 
@@ -51,9 +52,19 @@ impl ReplicaShard {
             let tolerance = if time.may_have_coarse_offset() { FINE_RESOLUTION } else { OFFSET_TOLERANCE };
             (time.find_offset().map_or(u64::MAX, |loop_offset| loop_offset.abs_diff(offset)), tolerance as u64)
         };
-        let is_due = |index, error_bound: u64| {
-            let (error, tolerance) = find_error(&self.replica, index);
+        let is_wrong = |replica: &Replica, index, error_bound: u64| {
+            let (error, tolerance) = find_error(replica, index);
             error > tolerance + error_bound
+        };
+        // The timeline does not count a forward slew, so the loop's offset must.
+        let was_slewed = self.timeline.timeline.has_subtracted_slew(wall.monotonic - ADVANCE_DURATION);
+        let needs_advance = |replica: &Replica, index, error_bound: u64| {
+            let loop_offset = program.get_loop_time(replica.get_state(index)).find_offset();
+            loop_offset.is_some_and(|it| offset.saturating_sub(it) > FINE_RESOLUTION / 2 + error_bound as Time)
+        };
+        let is_due = |index, error_bound| {
+            is_wrong(&self.replica, index, error_bound)
+                || was_slewed && needs_advance(&self.replica, index, error_bound)
         };
         // The loops take turns, so that a period has few recovery ballots.
         let interval = count_time_offer_periods(self.timing);
@@ -74,7 +85,10 @@ impl ReplicaShard {
             let is_refinement = find_error(&self.replica, index).0 <= OFFSET_TOLERANCE as u64;
             let is_fine = is_refinement || starting_loops.contains(index);
             let round = if is_fine { 0 } else { period.div_euclid(interval) as usize };
-            let offer = TimeOffer::new(offset, RESOLUTIONS[round % RESOLUTIONS.len()]);
+            let offer = match starting_loops.contains(index) || is_wrong(&self.replica, index, error_bound) {
+                true => TimeOffer::new(offset, RESOLUTIONS[round % RESOLUTIONS.len()]),
+                false => TimeOffer::new_advance(offset),
+            };
             let values = &Command::from_time_offer(offer).encode(field_count)[..];
             let frame =
                 Sample { loop_id: self.first_loop_id + index as LoopId, period, source: COMMAND_SOURCE, values };
