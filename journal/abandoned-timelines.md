@@ -32,13 +32,15 @@ The timeline again moves past every offered certificate, so the next epoch outra
 The first draft accepted any second peer with a later epoch as a witness. The offer must also continue that peer's state: otherwise a replica that is one epoch
 behind makes the abandoned state credible. TLC finds that loss. A replica must also refuse to *follow* two peers to such a state, because one with an empty disk proposes it too.
 
+The first version also trusted an equal epoch number, and two peers that reported one. [Numbers repeat](bugs/lineage-1-repeated-epoch-number.md), so the rule now judges a state, whatever its epoch.
+
 Ranking offers by period, which came with the first rule, was a further hole by the code: a liar could offer an abandoned history with a lower epoch and a later period. They are ranked by id again.
 
 ## Evidence
 
 | Check | Result |
 |---|---|
-| `Lineage.tla`, with one replica that offers any past or abandoned certificate | No confirmed command is lost. TLC finds each of 4 seeded bugs. One of them was [a real one in the client](bugs/saved-reports-of-two-epochs.md) |
+| `Lineage.tla`, with one replica that offers any past or abandoned certificate | No confirmed command is lost. TLC finds each of 6 seeded bugs. One of them was [a real one in the client](bugs/saved-reports-of-two-epochs.md) |
 | `no_reboot_loses_a_confirmed_command_beside_one_faulty_replica`: real state machines and timelines in virtual time, with wrong clocks, late starts, and one replica with an old, empty or abandoned disk that may withhold or refuse its signatures | 3,000 seeds, which are 24,000 power losses, lose no command, and 3 correct replicas always resume within 250 periods. CI runs 250 seeds |
 | The independent tests' campaign of reboots on real nodes | No violation in 172 rounds, with 2 seeds |
 | The four variants of the independent tests' scripts, on real nodes | All keep the command or the trip |
@@ -52,12 +54,18 @@ Each of these has a mirror image that the present replicas cannot tell from it.
 
 | Present after the power loss | Mirror image | Result |
 |---|---|---|
-| The holder of the abandoned state, and two others | One current replica, one that lags, and a liar or an old disk | The loop waits for the fourth, with the alarm `state_conflict`. So does the mirror image, if it lacks an epoch and over 8 commands |
+| The holder of the abandoned state, and two others | One current replica, one that lags, and a liar or an old disk | The loop waits for the fourth, with the alarm `state_conflict`. So does the mirror image, if it lacks over 8 commands |
 | The same, but no command has followed the fork | The same, or a power loss just after a `RESET` | The later epoch wins. It has every confirmed command, but can lack a controller's own trip. Beside all three others it loses |
 | Two replicas with the abandoned state | Two current replicas, one that lags, and a liar | The abandoned state wins, as three old disks do. Waiting would let one liar stop a site whose other replica has missed an epoch |
-| Three old disks, and a current one that is an epoch and over 8 commands ahead | Three current replicas, and a liar with an abandoned state | The three win. Within 8 commands the current disk does |
+| Three old disks, and a current one that is over 8 commands ahead | Three current replicas, and a liar with an abandoned state | The three win. Within 8 commands the current disk does |
 
 The third row is a choice, and an open bug with the test `known_issue_two_disks_of_an_abandoned_timeline_replace_later_commands`. A replica could wait where the lineage *proves* a fork, but that ends after 8 commands
 on the abandoned timeline, and would keep a replica with an unconfirmed command from rejoining beside a liar. An id of the history in each state would prove the fork after lost disks at any depth, for a new format of the state.
+
+That row was first thought to need lost disks. An independent test of 9714d959 reached it without any (`lineage-3` in `tests/known_issues/`). In a boot with clocks that are ahead, one replica is down and two cannot write, so one disk alone has the epoch.
+The next boot is without that replica, and confirms a command. In the third, a liar presents the holder's certificate as its own. No boot has more than one replica that is down or lies.
+
+That test proposed to break the mirror image: a client confirms a command only once the replicas have stored three signed statements that it is saved. A replica that has them can prove that its state has a confirmed command,
+and refuse any state without it, whoever vouches for that. It is not built. It needs a new signed statement, a message and a stored format, and a second write before each confirmation. A state over 8 commands later must also be able to prove that it has the command.
 
 An operator's trip is safe in all of them while the actuator node has its process or its disk, because [it refuses such a state](applied-trips.md). Each replica keeps a backup of what it gives up.

@@ -15,14 +15,21 @@ The disks of the replicas and the actuator node hang for 8 s, and all hosts then
 Each figure is one run. The skip passes the script that showed the bug, but not a clock that lands within the hang, or a longer hang. It also puts the timeline of every host without a hardware clock up to an hour ahead at a boot.
 That is how [abandoned timelines](abandoned-timelines.md) arise, and after lost disks the actuator node would refuse periods for that hour. Three tests of the timeline failed with it.
 
-**No rule keeps both promises 3 and 4.** Take two executions that are equal up to the time `t`.
+**A first argument said that no rule keeps both promises 3 and 4.** Take two executions that are equal up to the time `t`.
 
 1. The power fails at `t`. The hosts boot 1 minute later with right clocks, and the loop resumes in some period `p`.
 2. All disks hang at `t`. A failed disk costs no deadline, so the loop goes on until it has applied `p`. The power then fails, and the hosts boot with clocks that show `t` plus 1 minute.
 
 After the boots every disk and clock reads the same, so the second execution also resumes in `p`. A random `p` would make that rare, but still not increasing.
 The only way out is to stop the equipment in the second execution before `p`, which is a lease on the disks. A full disk on all hosts would then stop a site, in order to prevent a repeated number on a
-setpoint that is new and agreed. To refute this, name something that differs between the two executions after the boot.
+setpoint that is new and agreed.
+
+**That argument is wrong.** An independent test of 9714d959 named its gap: it assumes that the loop can reach `p` while the disks hang, because periods follow time. If the disks work at the boot, a replica can skip a range of periods
+that no run reaches, such as years, and save that before it signs. Both executions then resume in the same `p`, but the second has never applied it. So k74 is a cost, and no impossibility. The design is not built:
+
+- The timeline would leave the wall clock at every boot, and it ends in 2079, so the boots need a counter of their own in the period numbers. That changes the wire and stored formats.
+- A boot would need working disks on a quorum. Otherwise two boots skip to the same range, as they now [repeat an epoch number](bugs/lineage-1-repeated-epoch-number.md).
+- After the loss of all replicas' disks, the actuator node would refuse every period below the skipped ones.
 
 ## Applied steps that are rolled back (k71)
 

@@ -1,13 +1,13 @@
-//! Whether a replica may give up its certificate for one of a later epoch.
+//! Whether a replica may give up its certificate for one with a higher id.
 //!
-//! Clocks give the epochs their numbers, so a higher one can be of an *abandoned* history: the other replicas have lost or never had it,
-//! and have gone on at an earlier time. See `journal/abandoned-timelines.md`, and `IsCredible` in `verification/model/Lineage.tla`.
+//! Clocks give the epochs their numbers, so a higher or an equal one can be of an *abandoned* history: the other replicas have lost or never had it,
+//! and have gone on at an earlier or the same time. See `journal/abandoned-timelines.md`, and `IsCredible` in `verification/model/Lineage.tla`.
 
 use crate::checkpoints::Checkpoints;
 use crate::lineage::Offer;
 use crate::reports::Reports;
 use crate::{EVIDENCE_PERIODS, Effects};
-use quorumloop_wire::{Epoch, ReplicaSet, Time, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{Digest, ReplicaSet, Time, WEAK_QUORUM_SIZE};
 
 /// What a stalled replica knows about its peers' certificates in one loop.
 pub struct EpochEvidence<'a> {
@@ -27,21 +27,26 @@ impl EpochEvidence<'_> {
         (offer.checkpoint.id > self.checkpoints.certified.id).then_some(offer)
     }
 
-    /// True if a state of `epoch` may replace this replica's certificate. One peer alone cannot make it lose a saved command so.
-    pub fn is_credible_epoch(&self, epoch: Epoch, effects: &impl Effects) -> bool {
-        if epoch <= self.checkpoints.certified.id.epoch || self.checkpoints.signers.is_empty() {
+    /// True if the state with `state_digest` may replace this replica's certificate. One peer alone cannot make it lose a saved
+    /// command so.
+    pub fn is_credible_state(&self, state_digest: Digest, effects: &impl Effects) -> bool {
+        let certified = self.checkpoints.certified;
+        if state_digest == certified.state_digest || self.checkpoints.signers.is_empty() {
             return true;
         }
-        let holders = self.reports.select_peers(|report| report.certified.epoch == epoch);
-        let has_epoch = |peer| self.find_newer_offer(peer).is_some_and(|offer| offer.checkpoint.id.epoch == epoch);
-        holders.len() >= WEAK_QUORUM_SIZE
-            || self.peers.iter().any(|peer| has_epoch(peer) && self.has_credible_offer(peer, effects))
+        // One of 2 such peers is correct, and has compared the state with a certificate that has this replica's confirmed commands.
+        let witnesses = self.reports.select_peers(|report| {
+            report.certified > certified.id && report.proposal.is_some_and(|it| it.state_digest == state_digest)
+        });
+        let has_state = |peer| self.find_newer_offer(peer).is_some_and(|it| it.checkpoint.state_digest == state_digest);
+        witnesses.len() >= WEAK_QUORUM_SIZE
+            || self.peers.iter().any(|peer| has_state(peer) && self.has_credible_offer(peer, effects))
     }
 
-    /// Returns the peers whose offers are of an epoch that is not credible.
+    /// Returns the peers whose offers are of a state that is not credible.
     pub fn select_conflicting_peers(&self, effects: &impl Effects) -> ReplicaSet {
         ReplicaSet::from_predicate(|peer| {
-            self.find_newer_offer(peer).is_some_and(|offer| !self.is_credible_epoch(offer.checkpoint.id.epoch, effects))
+            self.find_newer_offer(peer).is_some_and(|it| !self.is_credible_state(it.checkpoint.state_digest, effects))
         })
     }
 

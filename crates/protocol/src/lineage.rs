@@ -19,8 +19,8 @@ pub struct Offer {
 impl Offer {
     /// True if this certificate provably has every command of `earlier`.
     pub fn continues_offer(&self, earlier: &Self) -> bool {
-        let is_same_epoch = self.checkpoint.id.epoch == earlier.checkpoint.id.epoch;
+        // An equal epoch number proves nothing, because two boots can resume from one saved period.
         let has_last_version = earlier.lineage.last().is_none_or(|version| self.lineage.contains(version));
-        self.checkpoint.period >= earlier.checkpoint.period && (is_same_epoch || has_last_version)
+        self.checkpoint.period >= earlier.checkpoint.period && has_last_version
     }
 }

@@ -6,8 +6,9 @@
 (* Only the 3 correct replicas have disks. The fourth offers any           *)
 (* certificate that has existed, and signs anything, which covers a        *)
 (* correct replica with an abandoned or an old state. The abandoned epoch  *)
-(* can have any number, so the model needs no clocks. A replica may sign   *)
-(* any credible certificate, which covers every order of the offers.       *)
+(* can have any number, even that of another, so the model needs no        *)
+(* clocks. A replica may sign any credible certificate, which covers every *)
+(* order of the offers.                                                    *)
 (***************************************************************************)
 EXTENDS Integers, Sequences, FiniteSets, TLC
 
@@ -29,19 +30,16 @@ Init ==
     /\ disk = [r \in Replicas |-> running] /\ confirmed = {} /\ commandCount = 0 /\ hasAbandoned = FALSE
 
 Range(sequence) == {sequence[i] : i \in DOMAIN sequence}
-UnusedEpochs == (2..EpochMax) \ {c.epoch : c \in certificates}
 IsNewer(a, b) == a.epoch > b.epoch \/ (a.epoch = b.epoch /\ Len(a.commands) > Len(b.commands))
 
 \* What a replica can prove from two certificates.
 Continues(later, earlier) ==
-    \/ later.epoch = earlier.epoch /\ ~IsNewer(earlier, later)
-    \/ /\ Len(later.commands) - Len(earlier.commands) \in 0..ReceiptCount
-       /\ SubSeq(later.commands, 1, Len(earlier.commands)) = earlier.commands
+    /\ Len(later.commands) - Len(earlier.commands) \in 0..ReceiptCount
+    /\ SubSeq(later.commands, 1, Len(earlier.commands)) = earlier.commands
 
-\* The fourth replica is the second holder of any epoch, and the witness of any certificate that a correct peer offers.
+\* The fourth replica is the witness of any certificate that a correct peer offers or proposes.
 IsCredible(r, c) ==
     \/ Continues(c, disk[r])
-    \/ \E p \in Replicas \ {r} : disk[p].epoch = c.epoch
     \/ \E p \in Replicas \ {r} : IsNewer(disk[p], disk[r]) /\ Continues(c, disk[p])
 
 MaySign(r, c) == c = disk[r] \/ (IsNewer(c, disk[r]) /\ IsCredible(r, c))
@@ -75,7 +73,7 @@ Abandon(c, epoch, count) ==
 Next ==
     \/ AcceptCommand
     \/ \E r \in Replicas : Save(r)
-    \/ \E c \in certificates, epoch \in UnusedEpochs :
+    \/ \E c \in certificates, epoch \in 2..EpochMax :
         \/ \E r \in Replicas : StartEpoch(Replicas \ {r}, c, epoch)
         \/ \E count \in 0..ReceiptCount + 1 : Abandon(c, epoch, count)
 

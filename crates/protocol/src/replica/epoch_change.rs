@@ -455,12 +455,15 @@ impl Replica {
             proposal.base == head && report.certified == head && proposal.state_digest != certified.state_digest
         };
         let evidence = self.get_epoch_evidence(index, self.select_senders(attempt));
-        // A peer without this replica's commands can propose an abandoned state beside its holder.
-        let is_credible = |proposal: &EpochProposal| {
-            proposal.state_digest == certified.state_digest || evidence.is_credible_epoch(proposal.base.epoch, effects)
+        let has_lost_log = attempt.is_log_lost || attempt.restarted.contains(self.replica_index);
+        // A peer without this replica's commands can propose an abandoned state beside its holder. With this replica's epoch
+        // number, that is an offered certificate, which a restarted peer proposes once the log is lost.
+        let is_credible = |report: &StoredReport, proposal: &EpochProposal| {
+            let may_be_abandoned = proposal.base.epoch > certified.id.epoch || report.has_restarted && has_lost_log;
+            !may_be_abandoned || evidence.is_credible_state(proposal.state_digest, effects)
         };
         let find_digest = |report: &StoredReport| {
-            let proposal = report.proposal.filter(is_credible)?;
+            let proposal = report.proposal.filter(|proposal| is_credible(report, proposal))?;
             let keeps_certificate = proposal.base >= certified.id || proposal.state_digest == certified.state_digest;
             (may_lose_votes && keeps_certificate || may_follow_carried && is_carried(report, proposal))
                 .then_some(proposal.state_digest)

@@ -6,7 +6,8 @@ use quorumloop_protocol::{
     Priority, Replica, SavedTimeline, StepJob, Timeline, TimelineRole,
 };
 use quorumloop_wire::{
-    Checkpoint, ClockMessage, Digest, LoopId, Message, MessageGroup, Period, REPLICA_COUNT, ReplicaSet, Sample, Time,
+    Checkpoint, CheckpointId, ClockMessage, Digest, LoopId, Message, MessageGroup, Period, REPLICA_COUNT, ReplicaSet,
+    Sample, Time,
 };
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -177,7 +178,7 @@ impl Process {
 #[derive(Default)]
 pub struct Shard {
     /// The true time since [`START`].
-    elapsed: Time,
+    pub elapsed: Time,
     processes: [Option<Process>; REPLICA_COUNT],
     pub disks: [Disk; REPLICA_COUNT],
     /// These write nothing.
@@ -228,6 +229,11 @@ impl Shard {
 
     pub fn get_conflicting_peers(&self, index: usize) -> ReplicaSet {
         self.processes[index].as_ref().unwrap().outbox.conflicting_peers
+    }
+
+    /// Returns the id of the certificate on the disk of replica `index`.
+    pub fn read_saved_id(&self, index: usize) -> CheckpointId {
+        OpenedCertificate::parse(self.disks[index].certificate.as_ref().unwrap()).unwrap().checkpoint.id
     }
 
     /// Returns the steps that have led to the state of replica `index`.

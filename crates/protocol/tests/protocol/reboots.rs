@@ -45,6 +45,46 @@ fn abandon_timeline(shard: &mut Shard, stale_replica: usize, lead: Time, command
     start_replicas(shard, ReplicaSet::ALL.remove_replica(stale_replica).iter(), 0);
 }
 
+/// Boots twice from the same disks with clocks that are behind, so that both epochs get one number. Only `stale_replica` keeps
+/// the first, which has `command_count` commands and the higher slot.
+fn repeat_epoch_number(shard: &mut Shard, stale_replica: usize, command_count: usize) {
+    let (peers, version) = (ReplicaSet::ALL.remove_replica(stale_replica), shard.confirmed_version);
+    shard.cut_power(0);
+    let (mut disks, booted_at) = (shard.disks.clone(), shard.elapsed);
+    start_replicas(shard, 0..REPLICA_COUNT, -HOUR);
+    assert!(shard.dispatch_commands(command_count));
+    shard.run_periods(150);
+    shard.cut_power(0);
+    disks[stale_replica] = shard.disks[stale_replica].clone();
+    (shard.disks, shard.confirmed_version, shard.elapsed) = (disks, version, booted_at);
+    start_replicas(shard, peers.iter(), -HOUR);
+    shard.run_periods(2);
+    let stale_id = shard.read_saved_id(stale_replica);
+    for id in peers.iter().map(|index| shard.read_saved_id(index)) {
+        assert!(id.epoch == stale_id.epoch && id < stale_id, "{id:?}, {stale_id:?}: {}", shard.description);
+    }
+}
+
+#[test]
+fn an_abandoned_state_with_the_same_epoch_number_replaces_no_command() {
+    for command_count in [0, 1, LINEAGE_LENGTH_MAX + 1] {
+        for has_empty_disk in [false, true] {
+            let mut shard = start_shard();
+            shard.description = format!("command_count={command_count}, has_empty_disk={has_empty_disk}");
+            repeat_epoch_number(&mut shard, STALE_REPLICA, command_count);
+            assert!(shard.dispatch_commands(1));
+            shard.cut_power(SECOND);
+            if has_empty_disk {
+                shard.disks[1] = Disk::default();
+            }
+            [0, 1, STALE_REPLICA].into_iter().for_each(|index| shard.start_replica(index, -HOUR));
+            assert!(!shard.wait_for_control(2 * RESUMPTION_PERIODS), "{}", shard.description);
+            assert_eq!(shard.get_conflicting_peers(0), ReplicaSet::from_replica(STALE_REPLICA));
+            start_replicas(&mut shard, [2], -HOUR);
+        }
+    }
+}
+
 #[test]
 fn beside_an_abandoned_state_two_replicas_wait_and_three_keep_their_commands() {
     for (lead, outage_duration) in [(SECOND, 0), (SECOND, HOUR), (20 * SECOND, 21 * SECOND), (HOUR, SECOND)] {
@@ -162,14 +202,17 @@ fn without_an_offer_a_replica_follows_to_a_later_epoch_only_if_two_peers_hold_it
 }
 
 /// One replica is the faulty one throughout. Any replica may start late, or not before the next power loss.
-fn run_campaign(seed: u64) {
+fn run_campaign(seed: u64, has_repeated_epoch: bool) {
     let (mut random, mut shard) = (fastrand::Rng::with_seed(seed), start_shard());
     let draw_command_count = |random: &mut fastrand::Rng| random.choice([0, 1, 1, 3, LINEAGE_LENGTH_MAX]).unwrap();
     let faulty = random.usize(..REPLICA_COUNT);
     shard.description = format!("seed={seed}");
     let (lead, command_count) =
         (random.choice([0, SECOND, 20 * SECOND, HOUR]).unwrap(), draw_command_count(&mut random));
-    abandon_timeline(&mut shard, faulty, lead, command_count, random.bool());
+    match has_repeated_epoch {
+        true => repeat_epoch_number(&mut shard, faulty, command_count),
+        false => abandon_timeline(&mut shard, faulty, lead, command_count, random.bool()),
+    }
     let (abandoned_disk, mut old_disk) = (shard.disks[faulty].clone(), Disk::default());
     for round in 0..ROUNDS_PER_SEED {
         shard.description = format!("seed={seed}, round={round}");
@@ -201,12 +244,22 @@ fn run_campaign(seed: u64) {
     }
 }
 
-#[test]
-fn no_reboot_loses_a_confirmed_command_beside_one_faulty_replica() {
+fn run_campaigns(has_repeated_epoch: bool) {
     let seed_count = std::env::var("REBOOT_SEED_COUNT").map_or(250, |count| count.parse().unwrap());
     std::thread::scope(|scope| {
         for first_seed in 0..THREAD_COUNT {
-            scope.spawn(move || (first_seed as u64..seed_count).step_by(THREAD_COUNT).for_each(run_campaign));
+            let seeds = (first_seed as u64..seed_count).step_by(THREAD_COUNT);
+            scope.spawn(move || seeds.for_each(|seed| run_campaign(seed, has_repeated_epoch)));
         }
     });
+}
+
+#[test]
+fn no_reboot_loses_a_confirmed_command_beside_one_faulty_replica() {
+    run_campaigns(false);
+}
+
+#[test]
+fn no_reboot_loses_a_confirmed_command_after_a_repeated_epoch_number() {
+    run_campaigns(true);
 }
