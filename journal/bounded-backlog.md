@@ -105,6 +105,7 @@ What a liar can still do with each rule:
 
 ## What remains
 
+Seed 5144 of `wide-busy-lockstep-async` exceeds 11 misses, by an unknown number. It is an expected failure.
 One of nine mixed runs still collapsed, and one of three with 2,600 loops had 186 misses in a row. Neither was traced. A shard whose quiet period takes longer than the period misses the same loops throughout.
 
 ## The simulator's costs

@@ -131,3 +131,10 @@ fn a_liar_sustains_no_overload() {
         assert_eq!(summary.violations, BTreeMap::new(), "scenario={}", scenario.name);
     });
 }
+
+/// One of 200 schedules from seed 5000 on. Its misses have not been traced.
+#[test]
+#[should_panic(expected = "bounded misses")]
+fn known_issue_a_liar_exceeds_the_miss_limit_of_a_single_loop_on_a_busy_worker() {
+    run_schedule(&get_scenario("wide-busy-lockstep-async"), 5144, false).unwrap();
+}
