@@ -462,6 +462,21 @@ fn the_votes_of_three_replicas_count_while_any_of_their_clocks_are_slewed_forwar
 }
 
 #[test]
+#[should_panic(expected = "the votes of a replica do not count")]
+fn known_issue_a_backward_slew_of_two_of_three_replicas_costs_deadlines() {
+    let mut shard = Shard::start();
+    shard.timelines[3] = None;
+    shard.slews[..2].fill((-83_333, 0));
+    for period in 0..300 {
+        shard.run_periods(1);
+        assert!(
+            (0..3).all(|replica| shard.counts_votes(replica)),
+            "the votes of a replica do not count: period={period}"
+        );
+    }
+}
+
+#[test]
 fn a_replica_counts_the_time_for_which_its_host_was_suspended() {
     let mut shard = Shard::start();
     shard.now += HOUR;
