@@ -176,3 +176,8 @@ Version 0.4.0 ran on a host that had about half the usual speed, with up to 4% s
 | `loops/2000` | 174,687, 106,953, 79,080; 1,194, 1,199, 1,171 | 70,246, 65,325, 57,839; 1,191, 1,245, 1,205 |
 
 The checker reported violations in most runs with misses, in both versions. It counts a miss in the product's own overload as one; their texts were not kept.
+
+## Large sites on many machines, after the bounded backlog
+
+The question, which one quiet machine cannot answer: on ordinary shared hosts, do the sites of 200 and 500 loops still collapse for thousands of periods, as they did among the 500 sites?
+The small sites followed their stolen time, so they are left out. Five machines of each size are the fewest that separate a bad host from the product.
