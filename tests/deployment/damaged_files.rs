@@ -3,6 +3,7 @@
 use crate::changes::HOST_FILE;
 use crate::virtual_hosts::HostFault;
 use crate::{NODE_NAMES, Site, wait_until};
+use quorumloop_configuration::stored::read_stored_text;
 use rustix::io::Errno;
 use rustix::process::Signal;
 use std::fs;
@@ -33,9 +34,18 @@ impl Site {
     fn wait_for_rejoin(&self, name: &str) {
         let configuration = self.read_configuration();
         let directory = self.get_path(&format!("data/{name}"));
+        let generation_field = format!("\"plan\":{{\"generation\":{},", configuration.plan.generation);
         wait_until(&format!("{name} votes and has saved"), || {
+            // The operator's file differs from the nodes' once it has a `settled_generation`.
+            let expected_text = match configuration.plan.lineage.settled_generation {
+                None => Some(configuration.text.clone()),
+                Some(_) => {
+                    read_stored_text(&self.get_path("data/replica0")).filter(|it| it.contains(&generation_field))
+                }
+            };
             self.fetch_node_status(name)["state"] == "voting"
-                && quorumloop_configuration::stored::read_stored_text(&directory).as_ref() == Some(&configuration.text)
+                && expected_text.is_some()
+                && read_stored_text(&directory) == expected_text
                 && quorumloop_node::read_stored_generation(&directory, &configuration.cluster.id)
                     == configuration.plan.generation
         });

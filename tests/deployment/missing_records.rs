@@ -256,13 +256,20 @@ fn the_misses_of_a_long_cold_start_are_counted() {
 
 #[test]
 fn a_restarted_actuator_node_does_not_hide_what_the_replicas_saved_before() {
-    let mut site = Site::new(1);
-    site.edit_configuration("continuous = true", "");
-    site.start_nodes();
-    let earlier_period = wait_one_second() / 20_000_000;
-    std::thread::sleep(Duration::from_secs(4));
-    site.stop_node("actuator0", Signal::KILL);
-    // A stall of the host may have caused an incident.
+    let start_site = || {
+        let mut site = Site::new(1);
+        site.edit_configuration("continuous = true", "");
+        site.start_nodes();
+        let earlier_period = wait_one_second() / 20_000_000;
+        std::thread::sleep(Duration::from_secs(4));
+        site.stop_node("actuator0", Signal::KILL);
+        (site, earlier_period)
+    };
+    // After a stall of the host, an incident of its own has `earlier_period`, so the requested one starts later.
+    let has_incident = |site: &Site| site.read_log("replica0").contains("saving the recording");
+    let mut attempts = std::iter::repeat_with(start_site).take(8);
+    let (mut site, earlier_period) = attempts.find(|(site, _)| !has_incident(site)).expect("the host keeps stalling");
+    // A stall of the host may have caused an incident of the actuator node alone.
     fs::remove_dir_all(site.get_path("data/actuator0/recording")).unwrap();
     site.start_node("actuator0");
     site.wait_for_recovery();

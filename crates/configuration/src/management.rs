@@ -277,9 +277,14 @@ impl NodeReader<'_> {
     /// Returns the response with its signature verified. It repeats `request` while the node is busy.
     pub fn send_request<R: Request>(&self, request: &R) -> Result<R::Response> {
         let Self { node, cluster_id, loop_count, budget } = self;
-        repeat_call_while_busy(budget.get_timeout()?, || {
+        let result = repeat_call_while_busy(budget.get_timeout()?, || {
             send_budgeted_request(cluster_id, node, *loop_count, request, budget.get_timeout()?, Some(budget))
-        })
+        });
+        // One closed connection at the end of the budget is not why the read has ended.
+        if result.as_ref().is_err_and(is_busy) {
+            budget.get_timeout()?;
+        }
+        result
     }
 }
 
