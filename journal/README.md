@@ -167,15 +167,22 @@ describes the code at the time of writing, and later entries replace some of the
 - [abandoned-timelines](abandoned-timelines.md): A timeline that was ahead can be abandoned
 - [applied-trips](applied-trips.md): An actuator node runs no state that lacks a trip which it has applied
 - [audit-windows](audit-windows.md): Reading audit logs in bounded memory
+- [bounded-backlog](bounded-backlog.md): Agreement does not outrun execution
+- [changes-of-stopped-nodes](changes-of-stopped-nodes.md): `apply` converts no state that it has not seen
+- [few-cores](few-cores.md): Six processes and the checker on 2 to 4 cores
 - [fix-review](fix-review.md): What independent tests found in the fixes after cd37a280
 - [grid-frequency](grid-frequency.md): The frequency from Sampled Values
 - [history-repair](history-repair.md): Repairing the history
 - [iec104-fields](iec104-fields.md): Which fields the IEC 104 gateway owns
+- [last-steps-and-repeated-periods](last-steps-and-repeated-periods.md): Attempts at three limits: rolled-back steps, repeated periods and a shared clock error
 - [management-reader](management-reader.md): Reading from replicas of which one may lie
 - [module-tables](module-tables.md): Which tables a module's snapshot may hold
 - [plan-lineage](plan-lineage.md): What a change is planned from
 - [program-history](program-history.md): A program artifact records its history
+- [quick-rejoin](quick-rejoin.md): Rejoins with 200 sites or an uncached module, and the cost of a live change
 - [request-order](request-order.md): Receipts by digest, and the order of requests, in a state of the same size
+- [resumed-replica](resumed-replica.md): The first periods after a stall
+- [separate-sites](separate-sites.md): 200 separately wired sites at 2 ms
 - [sunspec-write-rules](sunspec-write-rules.md): SunSpec: one rule for writes, one latch, one validation
 
 ## Bugs

@@ -34,3 +34,17 @@ The repairs of those finds have had almost no independent test, and those of reb
 | `test_loop_changes.py` | It no longer asserts the reason of a restart for a changed address, which is now refused |
 | `tests/load/commands.py` | The pending command of a killed client counts as a timed one, for which a loop without the time gets no command, as documented |
 | `test_known_issues.py` | An error of a script fails only if all three attempts have it, so that a race cannot fail by chance |
+
+## The changes after df59ef49
+
+| Test | Part | Finds | Regressions | Open |
+|---|---|---|---|---|
+| `lineage` | Epochs after reboots and the kept trips, with a recorded load through 37 power losses | 6 | 5 | 3 |
+| `stopped` | `apply` on stopped nodes, removed sites, upgrades and the start of modules | 10 | 6 | Parts of 2 and 8 |
+| `timing` | The rules for overload and stalls, for 20 minutes and without a liar of its own | 3 | 2 | 3 |
+
+The repairs of these finds, and the timing changes after 84856321, have had no independent test. Nor has anyone else reviewed these changes of tests:
+
+- With the simulator's measured costs, eight more cases are expected failures, and two seeds of the loaded large shards no longer run. See [bounded-backlog](bounded-backlog.md).
+- `wait_for_rejoin` compares a replica's file with a peer's once the operator's has a `settled_generation`.
+- `a_restarted_actuator_node_does_not_hide_what_the_replicas_saved_before` repeats its setup if a stall of the host has caused an incident.

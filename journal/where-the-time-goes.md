@@ -177,7 +177,69 @@ Version 0.4.0 ran on a host that had about half the usual speed, with up to 4% s
 
 The checker reported violations in most runs with misses, in both versions. It counts a miss in the product's own overload as one; their texts were not kept.
 
+## One machine, before and after the bounded backlog
+
+The changes and their own gains are in [bounded-backlog](bounded-backlog.md), [resumed-replica](resumed-replica.md), [separate-sites](separate-sites.md), [few-cores](few-cores.md) and [quick-rejoin](quick-rejoin.md).
+These are three alternating runs of 3 s (10 s for `run`) on a virtual machine with 32 EPYC cores. The new code had at most 0.4% stolen. The old had up to 1%, and 5.7% in its third run of `devices/200`.
+A cell has the misses per million, and in brackets the most in a row.
+
+| Case | cd37a280 | f104e63f | Target | Met by the median |
+|---|---|---|---|---|
+| `latency/200` | 0, 0, 0 | 0, 0, 0 | 0 | Yes |
+| `work/even` | 0, 0, 0 | 667, 0, 0 (1) | | |
+| `devices/200` | 28,197, 1,700, 225,987 (43) | 7, 0, 23 (1) | 100 (4) | Yes |
+| `loops/2000` | 546,668, 1,224, 18,040 (1,500) | 2,475, 2,955, 10,412 (9) | 100 (4) | No |
+| 2,600 loops | 98, 83, 75% (1,500) | 26, 62, 73% (1,500) | 25% (50) | No |
+| 200 loops on 4 cores | 1,333, 0, 3,337 (3) | 240, 0, 5,563 (5) | 0 | No |
+| 280 loops on 4 cores | 2,683, 16,702, 13,248 (12) | 2,000, 0, 0 (2) | 100 | Yes |
+| `run` on 4 cores | 1,382, 0, 1,066 (4) | 132, 0, 0 (1) | 100 | Yes |
+| `run` on 2 cores | 2,208, 3,796, 1,600 (11) | 0, 1,396, 0 (9) | 100 | Yes |
+
+280 loops missed less than 200 on the same 4 cores, so single stalls decide runs of this length, and a median of three proves little there. Parts of the gains in `devices/200` and in `run` are the launcher's, and do not reach deployed nodes.
+With 2,600 loops, 25d339a0 had missed 0.8 to 6.6% in runs of 1 s on another host. Whether the host, the length or the later rules explain the difference was not separated.
+
+The stages are from further runs of 2 s with `--phases`, and each row is the run with the median misses, or else the median latency. The columns and the limits are those of the first table; [separate-sites](separate-sites.md) counts the limit of `devices/200`.
+
+| Case | Commit | Misses per million, all runs | Observed | Committed | Decided | Stepped | Applied | Until 90% |
+|---|---|---|---|---|---|---|---|---|
+| `latency/200`, limit 245 | cd37a280 | 0, 0, 0 | 53 / 72 / 105 / 422 | 141 / 175 / 223 / 519 | 214 / 260 / 320 / 626 | 223 / 287 / 376 / 801 | 351 / 405 / 497 / 742 | 9, 58, 16, 0, 16 |
+| | f104e63f | 0, 0, 0 | 56 / 82 / 108 / 509 | 146 / 187 / 223 / 579 | 222 / 275 / 354 / 646 | 234 / 313 / 396 / 664 | 366 / 440 / 507 / 756 | 11, 62, 16, 0, 12 |
+| `machine/4-cores`, limit 373 | cd37a280 | 0, 0, 0 | 143 / 180 / 258 / 515 | 273 / 353 / 479 / 662 | 351 / 461 / 588 / 883 | 376 / 566 / 818 / 1,328 | 615 / 747 / 914 / 1,238 | 10, 27, 12, 33, 17 |
+| | f104e63f | 0, 0, 0 | 184 / 280 / 338 / 594 | 339 / 466 / 546 / 1,046 | 423 / 564 / 687 / 1,257 | 471 / 708 / 1,178 / 5,715 | 694 / 873 / 1,055 / 1,509 | 9, 31, 9, 36, 14 |
+| `devices/200` | cd37a280 | 131,935, 3,460, 13,470 | 603 / 1,076 / 1,370 / 3,135 | 824 / 1,257 / 1,652 / 9,567 | 991 / 1,361 / 1,788 / 9,607 | 993 / 1,363 / 1,790 / 9,607 | 1,217 / 1,660 / 1,891 / missed | 3, 41, 44, 0, 11 |
+| | f104e63f | 20, 9,275, 320 | 465 / 861 / 976 / 3,005 | 584 / 975 / 1,115 / 3,515 | 655 / 1,039 / 1,199 / 3,685 | 658 / 1,042 / 1,201 / 3,685 | 851 / 1,232 / 1,393 / missed | 4, 43, 48, 0, 5 |
+| `loops/2000`, limit 620 | cd37a280 | 470,649, 177,053, 27,994 | 343 / 515 / 1,440 / 1,271,807 | 628 / 944 / 2,999 / 1,293,311 | 763 / 1,215 / 3,625 / 1,293,311 | 1,037 / 1,521 / 5,527 / 1,293,311 | 1,284 / 1,648 / 1,929 / missed | 12, 61, 11, 1, 14 |
+| | f104e63f | 2,742, 977,117, 8,281 | 316 / 431 / 573 / 2,947 | 601 / 715 / 928 / 16,511 | 727 / 871 / 1,158 / 16,767 | 934 / 1,321 / 1,692 / 16,767 | 1,236 / 1,519 / 1,736 / missed | 14, 52, 9, 0, 25 |
+
+The run with 977,117 was in a round in which the cores waited 28 s for the host, and a preempted thread explains 91% of its missed periods. In the median run of `loops/2000`, a replica had more work in 32 of 58 missed periods,
+a device thread in 6, a thread was preempted in 17, and 3 waited. In that of `devices/200`, all 6 were due to the device threads.
+
+### What stands in the way
+
+- **The quiet period is no cheaper.** At c2ec364a, `work/even` took 534, 448 and 476 us against 238, 221 and 240 for the unanimous path, in alternating runs: 2.2, 2.0 and 2.0 times. The median latency was 586, 473 and 473 us against 415, 389 and 382.
+- **2,000 loops leave no slack.** 99% are applied after 1,736 us, so a delay of 300 us costs deadlines. What has gone is the collapse that followed.
+- **Past the capacity, nothing sheds whole loops,** and a worker's last shards starve. A ballot still costs two to three quiet periods.
+- Runs with misses still report violations, up to 130,000 with 2,600 loops. Their kinds were not read here; on the machines below, the reports listed only promise 4, which is the deadline.
+
 ## Large sites on many machines, after the bounded backlog
 
 The question, which one quiet machine cannot answer: on ordinary shared hosts, do the sites of 200 and 500 loops still collapse for thousands of periods, as they did among the 500 sites?
 The small sites followed their stolen time, so they are left out. Five machines of each size are the fewest that separate a bad host from the product.
+
+Each machine ran `benchmark latency/200 --set loop_count=N` for 15 s, with cd37a280 and 4874d86e in turn, three times. A cell has the percent missed, and in brackets the most in a row.
+
+| Loops, cores | Stolen %: before; after | cd37a280 | 4874d86e |
+|---|---|---|---|
+| 500, 8 | To 0.8; to 0.3 | 67, 72, 66 (1,601) | 46, 47, 32 (554) |
+| 500, 8 | To 1.4; to 0.8 | 32, 66, 28 (1,065) | 8.4, 8.7, 5.0 (99) |
+| 500, 8 | To 0.2; to 0.8 | 48, 6.6, 1.7 (984) | 2.4, 0.13, 0.06 (19) |
+| 500, 8 | 6 to 15; 8 to 35 | 29, 66, 33 (4,138) | 32, 100, 34 (7,500) |
+| 500, 8 | 6 to 12; 10 to 22 | 48, 29, 26 (1,048) | 62, 29, 66 (1,245) |
+| 200, 4 | To 1.0; to 0.3 | 0.56, 32, 0.84 (27) | 0.62, 0.84, 0.99 (19) |
+| 200, 4 | To 2.1; 0.7 to 17 | 0.24, 1.8, 2.8 (66) | 0.67, 8.1, 37 (185) |
+| 200, 4 | To 0.8; to 1.7 | 46, 5.5, 3.3 (58) | 28, 31, 1.2 (101) |
+| 200, 4 | 1.4 to 23; 1.7 to 20 | 78, 86, 3.1 (272) | 80, 76, 3.1 (307) |
+| 200, 4 | 0.1; to 0.2 | 94, 81, 92 (3,221) | 96, 92, 96 (1,938) |
+
+**Large sites still collapse where the host is too slow for their load, or takes over 5% of the time.** On the three machines of 8 cores with little stolen time, the median fell from 48% to 8.4%, and the new code missed less in all nine pairs.
+On 4 cores there is no gain: the last machine is past its capacity with either version.

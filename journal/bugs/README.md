@@ -366,6 +366,7 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [channel-3](channel-3-idle-shards-cut-off-busy-one.md): Idle shards cut off the reading of a busy one
 - [channel-4](channel-4-stop-beside-deferred-change.md): `--safe-to-stop` ignored a deferred change
 - [channel-5](channel-5-liar-duplicates-audit-entries.md): A liar made `audit` list commands twice
+- [checker-accepts-unknown-state-in-refusal](checker-accepts-unknown-state-in-refusal.md): The checker accepted the unknown-state setpoints from a refusing new process
 - [commands-1](commands-1-schedule-load-ends-command.md): `schedule load` ended a command that was confirmed while it ran
 - [commands-2](commands-2-reused-trip-id.md): A dispatch key suppressed a trip by reusing its id
 - [commands-4](commands-4-same-start-across-epochs.md): Of two commands with one start, the earlier stayed in force
@@ -389,6 +390,7 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [commands-lead-dispatch-key-sets-time](commands-lead-dispatch-key-sets-time.md): A key that may only dispatch could give a loop any time
 - [core-1](core-1-abandoned-timeline.md): A certificate of an abandoned timeline undid a later trip
 - [core-2](core-2-slewed-clock.md): An actuator node applied setpoints late while its clock was slewed
+- [core-3](core-3-liar-sustains-overload.md): After one short pause, a liar made every loop of a shard miss every deadline
 - [core-4](core-4-liar-claims-later-time.md): A liar that claimed a later time kept a restarted replica from voting
 - [core-5](core-5-last-to-lose-power.md): The replica that lost power last stayed out for 1,300 periods
 - [core-6](core-6-lagging-timeline.md): Three correct replicas never resumed if one was behind in time
@@ -411,7 +413,9 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [edits-6](edits-6-removed-loop-returns-untripped.md): A loop that its actuator node had removed returned with its command
 - [edits-7](edits-7-revoked-key-without-lineage.md): `apply` revived a revoked key in generation 0, and in one that 0.5.0 had signed
 - [edits-8](edits-8-rename-after-deferred-removal.md): `--rename` was dropped after a deferred removal
+- [edits-10](edits-10-status-uses-edited-library.md): `status` and `backup` used a library that awaited `apply`
 - [edits-11](edits-11-dropped-default-parameter.md): edits-11: a controller without a parameter that the file had stated at its default failed every step
+- [empty-node-takes-stale-trip](empty-node-takes-stale-trip.md): A node with an empty disk took the ended trip of its refusing partner
 - [evidence-1](evidence-1-starved-shards.md): An overloaded actuator node never called the devices of its last shards
 - [evidence-2](evidence-2-run-overwrites-checkpoints.md): `run --output-directory .` overwrote a deployment's checkpoints
 - [evidence-3](evidence-3-time-offer-called-forged.md): The checker called a time offer a forged command
@@ -471,6 +475,8 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [k8](k8-two-histories.md): A second history undid a trip
 - [k12](k12-all-disks-lost.md): A tripped inverter ran without a reset after the loss of all replicas' disks
 - [k30](k30-members-of-the-hosts-file-gone.md): A node without its disk needed `apply` once 2 members of its host's file were gone
+- [k35](k35-misses-outlast-a-stall.md): Misses outlasted the stall that caused them
+- [k53](k53-k54-slow-rejoins.md): Rejoins took over 50 periods without a cached module, and with 200 sites
 - [k72](k72-three-old-disks.md): Three old disks ended a confirmed trip
 - [last-replica-never-restarts](last-replica-never-restarts.md): The last replica of a change was never restarted
 - [limits-2](limits-2-rejoin-fetches-each-program.md): A rejoin took 4 to 7 ms for each loop with its own parameters
@@ -479,6 +485,12 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [limits-5](limits-5-upload-of-many-schedules.md): `schedule load --all` was refused for 116 of 200 loops
 - [limits-6](limits-6-status-response-too-large.md): `status` discarded all reports within the controller's limits
 - [limits-7](limits-7-rows-cause-writes.md): A schedule's rows multiplied the writes of the checkpoints
+- [lineage-1](lineage-1-repeated-epoch-number.md): A repeated epoch number let one intact disk undo a confirmed command
+- [lineage-2](lineage-2-trip-unsaved-between-epochs.md): A trip was never reported as saved if epochs were shorter than a write
+- [lineage-4](lineage-4-restore-and-later-apply.md): A node that returned after a `restore` and a later `apply` stopped its site
+- [lineage-5](lineage-5-restore-revives-trip.md): A node that had missed a `restore` and two trips refused a healthy loop
+- [lineage-6](lineage-6-slew-delays-timed-commands.md): Timed commands were late during a forward slew of all clocks
+- [lone-time-offers](lone-time-offers.md): In `run`, only replicas with a fault offered their time
 - [lost-replica-that-is-busy](lost-replica-that-is-busy.md): `--lost` could accept a replica that was only busy
 - [management-1](management-1-history-deleted-after-copy.md): A replica that joined a shard deleted its own history
 - [management-2](management-2-audit-log-exhausts-memory.md): One replica's audit log exhausted the memory of the others
@@ -490,39 +502,64 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [management-9](management-9-slow-download.md): One liar delayed `apply` by minutes, or exhausted its memory
 - [management-10](management-10-sibling-file-deleted.md): An edit of the configuration deleted `quorumloop.new`
 - [management-lead-1-silent-thread-panic](management-lead-1-silent-thread-panic.md): A panic outside the workers ended its thread without an alarm
+- [missed-required-reset](missed-required-reset.md): A node that was down for only a `reset` refused the loop
+- [mixed-2](mixed-2-miss-waits-for-zygote.md): The equipment got no miss signal while the actuator node replaced its zygote
 - [mixed-3](mixed-3-replayed-upload.md): A faulty replica installed a `restore` that had exited with 2
 - [mixed-6](mixed-6-crash-hides-table.md): A crash on another branch disabled the check for tables from parameters
 - [mixed-7](mixed-7-removed-loop-blocks-replacement.md): A removed loop whose step crashed blocked every replacement
+- [mixed-8](mixed-8-killed-compiler.md): A killed compiler stopped a node for good
+- [mixed-9](mixed-9-liar-blocks-its-replacement.md): A liar blocked its own replacement, and so every change
 - [model-1](model-1-refused-trip-replayed.md): A refused trip took effect after a power loss
 - [order-1](order-1-hosts-files-differ.md): An edit blocked `trip` if no two hosts had the same file
+- [order-2](order-2-missed-restore.md): A node that was down during `restore` and `reset` refused the loop
+- [order-3](order-3-daily-interval.md): A schedule's daily interval was read as a time with an offset
 - [order-3](order-3-interval-notations.md): Further notations of an interval were read as offsets
 - [order-4](order-4-moved-replicas.md): A trip stayed unsaved with the former addresses of two replicas
+- [order-4](order-4-trip-with-wrong-addresses.md): A trip was unsaved if the file had wrong addresses for two replicas
+- [order-5](order-5-pair-missed-trip.md): The node of a pair that had missed a trip ran old disks without it
 - [order-6](order-6-audit-check-of-kept-program.md): The load checker refused the audit entry `keep the program`
 - [programs-1](programs-1-table-of-another-loop.md): A module ran with a table of another loop's parameters
 - [programs-2](programs-2-unique-symbols.md): A deployed C++ library used the former version's constants
 - [programs-3](programs-3-unguarded-switch-functions.md): One `set` or `deploy` ended all four replicas
 - [programs-4](programs-4-gateway-ratings.md): The gateways ignored the ratings, so a 6 MW site cycled
+- [programs-5](programs-5-apply-renumbers-value-name.md): `apply` of a controller that renumbered a value name kept the stored numbers
 - [programs-5](programs-5-renumbered-value-names.md): After `deploy`, `mode=stop` was confirmed as another value
 - [programs-6](programs-6-conversion-skips-adaptation.md): An `apply` with a conversion skipped `adapt_state`
 - [programs-7](programs-7-changed-default-overwrites-set.md): A controller with another default overwrote a `set`
 - [programs-8](programs-8-latching-values-after-deploy.md): Latching values after a `deploy` gave a trip with full power
 - [programs-10](programs-10-stale-input-limit.md): `stale_input` kept the file's age limit after `set`
+- [programs-11](programs-11-narrow-deadband-defers-commands.md): With a narrow droop deadband, the inverter followed no new active power
+- [programs-12](programs-12-derating-makes-battery-implausible.md): A lower rating made the limits of the battery implausible
 - [programs-13](programs-13-documented-state-size.md): The documented state size was refused with 3 or more command fields
 - [programs-bundle-size](programs-bundle-size.md): A bundle of large programs exceeded the size of an upload
 - [reboots-1](reboots-1-long-outage.md): After a long outage, an abandoned timeline undid a confirmed command
+- [reboots-1](reboots-1-two-replicas.md): Beside only two replicas, an abandoned timeline undid a confirmed command
+- [reboots-3](reboots-3-fast-clock.md): Beside a stopped replica, a forward slew of another's clock cost most deadlines
 - [reboots-4](reboots-4-earlier-trip.md): reboots-4: old disks from within an earlier trip erased the applied trip
 - [record-1](record-1-coarse-time-offer.md): A time offer of whole seconds left every row up to 500 ms early
 - [record-2](record-2-unsaved-outcomes.md): `cancelled` and `pending` did not survive a power loss
 - [record-5](record-5-damaged-audit-file.md): A damaged audit file was never repaired
 - [record-6](record-6-audit-entry-lost-at-power-loss.md): A confirmed trip survived a power loss, but its audit entry did not
 - [record-7](record-7-removed-loop.md): A removed loop kept its last setpoints for over 3 periods without a miss
+- [saved-reports-of-two-epochs](saved-reports-of-two-epochs.md): Reports from two epochs confirmed a command that a third could lose
 - [shards-1](shards-1-reset-ends-later-trip.md): A slow `reset` ended a trip that was issued after it
 - [shards-2](shards-2-default-instead-of-row.md): An IEC 104 setpoint gave other fields their defaults beside a schedule
+- [shards-7](shards-7-schedule-waits-for-other-shard.md): `schedule load --all` held a healthy site for another site's replica
 - [shards-8](shards-8-slow-lookup.md): One replica's slow name lookup made all of the IEC 104 measurements outdated
 - [shards-9](shards-9-busy-node-beside-silent-network.md): With one network down, a busy replica delayed trips by 2 s
 - [shards-11](shards-11-command-displaces-row.md): A loop had no command for a moment beside its schedule
 - [shards-12](shards-12-concurrent-uploads.md): Concurrent uploads of one artifact refused each other
 - [silent-dns-waited-twice](silent-dns-waited-twice.md): A command waited twice for a silent DNS server
+- [stopped-1](stopped-1-earlier-conversion-blocks-edit.md): An earlier conversion blocked an edit of other loops' parameters
+- [stopped-2](stopped-2-generation-0-counts-as-upgrade.md): A rebuilt library was unchecked in generation 0
+- [stopped-3](stopped-3-deferred-removal-loses-audit.md): The audit entries and the telemetry of a site were lost after a deferred removal
+- [stopped-4](stopped-4-keyless-request-disables-copy.md): A request without a key disabled the copy of a removed site's data
+- [stopped-5](stopped-5-lying-spare-blocks-apply.md): A lying spare blocked its removal, and a revocation with it
+- [stopped-6](stopped-6-deferral-allows-false-lost.md): After a deferral, `--lost` took correct replicas that answered
+- [stopped-7](stopped-7-renewed-key-refused.md): A new key under a revoked key's name was refused
+- [stopped-8](stopped-8-upgrade-refuses-higher-version.md): The upgrade's `apply` refused a rebuilt library with a higher version
+- [stopped-9](stopped-9-long-interval-read-as-offset.md): A daily interval of over 12 hours was read as an offset
+- [stopped-10](stopped-10-telemetry-asks-wrong-shard.md): `telemetry --removed-loop` asked the wrong shard
 - [storage-1](storage-1-edited-data-directory.md): `apply` of another `data_directory` discarded every command and trip
 - [storage-2](storage-2-moved-data-directory.md): A moved data directory was not used after an `apply`
 - [storage-3](storage-3-keep-commands-drops-set.md): `--keep commands` discarded a `set`
@@ -559,11 +596,15 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [sunspec-16](sunspec-16-applied-table.md): `apply` of a table that differed from `equipment.toml` stopped both device nodes
 - [sunspec-17](sunspec-17-limit-above-rating.md): `apply` raised `limit` above the rating
 - [sunspec-18](sunspec-18-removed-loop-polled.md): A removed loop's slow equipment was still polled
+- [timing-1](timing-1-lost-datagram.md): With one replica down, a single lost datagram cost deadlines
+- [timing-2](timing-2-flooding-device-starves-its-thread.md): A flooding device node made the others of its thread miss
 - [unconfirmed-names](unconfirmed-names.md): An outdated file could trip another loop if the replicas missed the comparison
 - [upgrades-1](upgrades-1-member-taken-for-spare.md): `--safe-to-stop` always approved a replacement on its own host
 - [upgrades-3](upgrades-3-gateway-ignored-replace.md): The IEC 104 gateway ignored a replaced host
 - [upgrades-5](upgrades-5-audit-omits-restore.md): `audit` did not name a restore
+- [upgrades-5](upgrades-5-removed-site-loses-audit-entries.md): Removing a removed site's replicas deleted its audit entries and its telemetry
 - [upgrades-6](upgrades-6-remedy-for-outdated-replica.md): The remedy for a replica that had missed a change stopped all other nodes
+- [upgrades-6](upgrades-6-revocation-under-earlier-release.md): `apply` revived a key that a reload under 0.5.0 had revoked
 - [upgrades-7](upgrades-7-backup-keeps-revoked-keys.md): `backup` saved revoked keys, and edits that never ran
 - [upgrades-8](upgrades-8-new-shard-on-stopped-spares.md): An added loop got stopped spares as its members
 - [upgrades-11](upgrades-11-restore-onto-emptied-nodes.md): A restore onto emptied nodes dropped the loops that were added since their file

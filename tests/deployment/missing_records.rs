@@ -266,7 +266,8 @@ fn a_restarted_actuator_node_does_not_hide_what_the_replicas_saved_before() {
         (site, earlier_period)
     };
     // After a stall of the host, an incident of its own has `earlier_period`, so the requested one starts later.
-    let has_incident = |site: &Site| site.read_log("replica0").contains("saving the recording");
+    let has_incident =
+        |site: &Site| fs::read_to_string(site.get_path("replica0.log")).unwrap().contains("saving the recording");
     let mut attempts = std::iter::repeat_with(start_site).take(8);
     let (mut site, earlier_period) = attempts.find(|(site, _)| !has_incident(site)).expect("the host keeps stalling");
     // A stall of the host may have caused an incident of the actuator node alone.
