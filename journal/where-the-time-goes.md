@@ -219,7 +219,7 @@ a device thread in 6, a thread was preempted in 17, and 3 waited. In that of `de
 - **The quiet period is no cheaper.** At c2ec364a, `work/even` took 534, 448 and 476 us against 238, 221 and 240 for the unanimous path, in alternating runs: 2.2, 2.0 and 2.0 times. The median latency was 586, 473 and 473 us against 415, 389 and 382.
 - **2,000 loops leave no slack.** 99% are applied after 1,736 us, so a delay of 300 us costs deadlines. What has gone is the collapse that followed.
 - **Past the capacity, nothing sheds whole loops,** and a worker's last shards starve. A ballot still costs two to three quiet periods.
-- Runs with misses still report violations, up to 130,000 with 2,600 loops. Their kinds were not read here; on the machines below, the reports listed only promise 4, which is the deadline.
+- Runs with misses still report violations, up to 130,000 with 2,600 loops. Their kinds were not read here; on the machines below, those that the reports list, the first 20, were all of promise 4, the deadline.
 
 ## Large sites on many machines, after the bounded backlog
 
